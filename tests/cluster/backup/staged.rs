@@ -220,6 +220,43 @@ async fn what_a_part_has_left_out_is_not_forgotten_by_later_stages() {
 }
 
 #[tokio::test]
+async fn the_old_versions_that_were_left_out_of_an_open_bucket_come_back_once_it_is_closed() {
+    let ((source, store), new) = (backed_up().await, empty_cluster().await);
+    new.client().create_bucket("tapes").await.unwrap();
+    new.client().set_public("tapes", true).await.unwrap();
+    leaves_out(&new, &store, "restore --keep").await;
+    new.client().set_public("tapes", false).await.unwrap();
+    ok(&new, &store, "restore --keep").await;
+    assert_eq!(contents(&new, "tapes").await, contents(&source, "tapes").await);
+}
+
+#[tokio::test]
+async fn the_markers_of_a_part_that_was_killed_delete_no_key() {
+    let ((source, store), new) = (backed_up().await, empty_cluster().await);
+    source.client().delete("tapes", "0").await.unwrap();
+    source.client().put("tapes", "0", "the second show").await.unwrap();
+    ok(&source, &store, "run").await;
+    let part = Stalled::by_source((&new, &store), "restore --only tapes", "DELETE /tapes/0");
+    part.await.kill_and_deliver().await;
+    ok(&new, &store, "restore --keep").await;
+    assert_eq!(contents(&new, "tapes").await, contents(&source, "tapes").await);
+}
+
+#[tokio::test]
+async fn an_older_heads_values_do_not_pass_for_a_clients_so_prune_keeps_the_newer() {
+    let (source, store) = backed_up().await;
+    source.client().put("news", "0", "corrected").await.unwrap();
+    ok(&source, &store, "run").await;
+    for first in ["restore --head 1", "restore --head 1 --only news"] {
+        let new = empty_cluster().await;
+        ok(&new, &store, first).await;
+        leaves_out(&new, &store, "restore --head 2 --keep").await;
+        ok(&new, &store, "restore --head 2 --overwrite").await;
+        assert_eq!(contents(&new, "news").await, contents(&source, "news").await);
+    }
+}
+
+#[tokio::test]
 async fn the_heads_tokens_come_back_although_the_cluster_has_issued_others_between_the_stages() {
     let (source, store, new) =
         (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);

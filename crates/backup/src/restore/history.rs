@@ -59,7 +59,7 @@ pub struct History {
     pub is_stranger: bool,
     finished: Finished,
     /// Whether the last restore that was finished was this one, or the whole head's, and left nothing out.
-    is_repeated: bool,
+    pub is_repeated: bool,
     /// Whether its log has all that it has done since the fork.
     is_log_whole: bool,
     /// Whether it has all since the unfinished restore of this head began, if there is one.
@@ -274,7 +274,9 @@ impl History {
                 self.restored_buckets.insert(bucket);
                 return None;
             }
-            LogOp::DeleteVersion if is_attempted => {
+            // Whichever restore is unfinished, its markers only stand between the versions that it adds.
+            LogOp::Delete if line.version_id.is_some() && self.is_unfinished(at) => return None,
+            LogOp::DeleteVersion if is_attempted || self.is_of_unfinished_part(at) => {
                 Trace::AttemptedRemoval(written.unwrap_or_default())
             }
             // Only a resumed restore has puts to tell apart.
@@ -335,6 +337,17 @@ impl History {
     /// Whether a restore of any head made it, and none has been finished since.
     pub fn is_unfinished(&self, position: Position) -> bool {
         self.unfinished_at.is_some_and(|at| position >= at) && self.restorer(position).is_some()
+    }
+
+    /// Whether an unfinished restore of this head, or of any of its buckets, made it.
+    fn is_of_unfinished_part(&self, position: Position) -> bool {
+        let place = |point: Point| (point.serial, point.position);
+        self.is_unfinished(position) && self.restorer(position).map(place) == Some(place(self.head))
+    }
+
+    /// Whether a client has made this change, and neither a restore nor an expiry.
+    pub fn is_clients(&self, changed: Changed) -> bool {
+        matches!(changed, Changed::Yes { at, is_expiry: false } if self.restorer(at).is_none())
     }
 
     /// Whether the write at this position is in both histories.

@@ -109,7 +109,7 @@ impl Planner<'_> {
                 entry,
                 held.map_or(Condition::Absent.into(), |it| Guard::unchanged(it, relation)),
             ));
-        } else if changed == Changed::Unknown {
+        } else if !relation.is_clients(changed) {
             self.leave_out(&entry.version);
         }
     }

@@ -75,7 +75,7 @@ impl Planner<'_> {
                     () if had_it && lost.contains(&version.position) => {
                         return version.kept.is_some();
                     }
-                    () if had_it || relation.restored == Some(self.head.point) && !has_losses => {
+                    () if had_it || relation.is_repeated && !has_losses => {
                         (was_removed, "was removed in the cluster")
                     }
                     () if self.plan.closed.contains(&key.bucket) => (Standing::Unknown, CLOSED),
@@ -86,7 +86,7 @@ impl Planner<'_> {
                     return false;
                 }
                 let is_added = self.replaces(standing, &Slot::of(version), what) && has_bucket;
-                if !is_added && (what == CLOSED || removal == Changed::Unknown) {
+                if !is_added {
                     self.leave_out(version);
                 }
                 is_added
