@@ -41,7 +41,15 @@ const STOP_GRACE: Duration = Duration::from_secs(5);
 /// After a stop, a download has this long to end, as at a server.
 const LAST_DOWNLOAD: Duration = Duration::from_secs(10);
 
-pub struct Conversations(pub Arc<Gateway>);
+/// Whom a port is for.
+#[derive(PartialEq)]
+pub enum Audience {
+    Anybody,
+    /// Its connections never wait in a line.
+    Encoders,
+}
+
+pub struct Conversations(pub Arc<Gateway>, pub Audience);
 
 impl Host for Conversations {
     fn arrivals(&self) -> &Arc<Arrivals> {
@@ -53,7 +61,7 @@ impl Host for Conversations {
     }
 
     fn steward(&self) -> Option<&dyn Steward> {
-        Some(&*self.0)
+        (self.1 == Audience::Anybody).then_some(&*self.0)
     }
 
     fn begin_closing(&self) {

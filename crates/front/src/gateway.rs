@@ -55,8 +55,6 @@ pub struct Gateway {
     pub spool: Arc<Spool>,
     writer: Writer,
     metrics: Metrics,
-    /// When an encoder's write last began.
-    encoder_heard_at: Mutex<Option<Instant>>,
     /// When the present second began, and its warnings.
     warnings: Mutex<(Instant, u32)>,
 }
@@ -78,12 +76,6 @@ pub fn invalid(why: &str) -> Reply {
 }
 
 impl Steward for Gateway {
-    fn has_encoders(&self) -> bool {
-        self.encoder_heard_at
-            .lock()
-            .is_some_and(|at| at.elapsed() < SILENT_PERIODS * SILENCE_PERIOD)
-    }
-
     fn note_dropped_write(&self, path: &str) {
         self.count(path, &Reply::unavailable("it has waited too long for a busy front"));
     }
@@ -106,7 +98,6 @@ impl Gateway {
             servers,
             spool: Spool::new(spool_bytes),
             metrics: Metrics::new(),
-            encoder_heard_at: Mutex::default(),
             warnings: Mutex::new((Instant::now(), 0)),
         }
     }
@@ -192,9 +183,6 @@ impl Gateway {
         let tape = recorder.tape().clone();
         let is_checkable = credentials::is_checkable(&head);
         let signer = head.extensions.get().cloned();
-        if signer.is_none() {
-            *self.encoder_heard_at.lock() = Some(Instant::now());
-        }
         let place = self.order.enter(write, is_checkable, signer, &tape, turn, predecessors);
         self.writer.recognise(&tape, &place);
         let (gateway, began) = (self.clone(), Instant::now());

@@ -38,11 +38,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::try_join_all;
 use shardwright_client::Config;
 use shardwright_client::membership::{self, Addresses};
 use shardwright_s3::{Https, Limits, proxying};
 use tokio::net::TcpListener;
 
+use crate::conversation::{Audience, Conversations};
 use crate::gateway::Gateway;
 use crate::servers::Servers;
 pub use crate::spool::MIN_SPOOL_BYTES;
@@ -64,16 +67,16 @@ pub struct Options {
     pub domains: Vec<String>,
     /// The most memory for writes that no server has acknowledged.
     pub spool_bytes: usize,
-    /// The most clients' connections.
+    /// The most clients' connections to a port.
     pub connections: usize,
     /// If given, only HTTPS is served.
     pub https: Option<Arc<Https>>,
 }
 
-/// Serves until `stop`. It then closes the port, and returns once every write that it has taken has
+/// Serves until `stop`, perhaps with a second port that no crowd at the first can fill. It then closes the ports, and returns once every write that it has taken has
 /// been stored or refused.
 pub async fn serve(
-    listener: TcpListener,
+    (listener, for_encoders): (TcpListener, Option<TcpListener>),
     options: Options,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
@@ -84,13 +87,18 @@ pub async fn serve(
     let following = tokio::spawn(membership::follow(servers.clone(), listing, listed));
     let gateway = Arc::new(Gateway::new(name, domains, servers, spool_bytes));
     let limits = Limits { connections, last_request_wait: LAST_REQUEST_WAIT, ..Limits::default() };
-    let host = Arc::new(conversation::Conversations(gateway.clone()));
     let stop = async {
         stop.await;
         gateway.is_leaving.store(true, Ordering::Relaxed);
         tokio::time::sleep(STOP_NOTICE).await;
-    };
-    let served = proxying::accept(listener, host, https, limits, stop).await;
+    }
+    .shared();
+    let ports = [(Some(listener), Audience::Anybody), (for_encoders, Audience::Encoders)];
+    let accepting = ports.into_iter().filter_map(|(listener, audience)| {
+        let host = Arc::new(Conversations(gateway.clone(), audience));
+        Some(proxying::accept(listener?, host, https.clone(), limits, stop.clone()))
+    });
+    let served = try_join_all(accepting).await.map(drop);
     gateway.finish().await;
     following.abort();
     served
@@ -107,7 +115,7 @@ mod tests {
     use super::*;
 
     /// A front that has not got round to reading more than a connection's first bytes.
-    struct Behind(conversation::Conversations, u64);
+    struct Behind(Conversations, u64);
 
     impl Host for Behind {
         fn arrivals(&self) -> &Arc<Arrivals> {
@@ -137,7 +145,7 @@ mod tests {
         let put = format!("{head}10000\r\n{}", "x".repeat(9000));
         let servers = Arc::new(Servers::new(Config::new("", "")));
         let gateway = Gateway::new("front".into(), Vec::new(), servers, MIN_SPOOL_BYTES);
-        let host = Behind(conversation::Conversations(gateway.into()), head.len() as u64);
+        let host = Behind(Conversations(gateway.into(), Audience::Anybody), head.len() as u64);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut sink =
             tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
@@ -173,7 +181,7 @@ mod tests {
             connections: 100,
             https: None,
         };
-        serve(listener, options, async {}).await.unwrap();
+        serve((listener, None), options, async {}).await.unwrap();
         let [_, health] = answers.await.unwrap();
         assert!(health.starts_with("HTTP/1.1 503") && health.contains("stopping"), "{health}");
     }

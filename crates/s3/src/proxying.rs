@@ -229,6 +229,9 @@ impl Link<'_> {
     /// Notes whether an encoder's write is under way. The connection then makes way for no other.
     pub fn note_encoders_write(&self, is_under_way: bool) {
         self.connection.note_encoders_write(is_under_way);
+        if is_under_way {
+            self.arrival.port.note_encoder();
+        }
     }
 
     /// Notes that a write has been refused whose credential no server had accepted.

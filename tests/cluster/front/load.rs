@@ -12,8 +12,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Origin;
-use crate::harness::front::Front;
-use crate::harness::{BUCKET, KIB, Request, Site, expect_failure, shardwright};
+use crate::harness::front::send_to;
+use crate::harness::{BUCKET, KIB, PATIENCE, Request, eventually};
 
 /// Passes a connection's requests on after a second, and counts their bytes.
 async fn queue(mut near: TcpStream, mut far: TcpStream, sent_bytes: Arc<AtomicUsize>) {
@@ -86,16 +86,28 @@ async fn requests_that_were_abandoned_in_a_pause_are_not_begun_and_those_of_enco
 
 /// A pause stands in for a front that is too busy to accept.
 #[tokio::test]
-async fn an_encoder_can_connect_though_a_crowd_has_filled_the_ports_queue() {
-    let site = Site::new(1).await;
-    let front = Front::run(&site, &mut shardwright("front --endpoints 127.0.0.1:1")).await;
-    front.process.pause();
-    let connect =
-        async || timeout(Duration::from_secs(3), TcpStream::connect(&front.address)).await;
-    for _ in 0..5000 {
-        let Ok(client) = connect().await else { break };
+async fn an_encoder_stores_its_segments_though_a_crowd_has_filled_the_other_ports_queue() {
+    const SEGMENTS: usize = 20;
+    let origin = Origin::new("--listen-encoders 127.0.0.1:0").await;
+    let own_port = eventually("the second port", async || {
+        let log = origin.front.log();
+        let (_, rest) = log.split_once("for encoders address=").context("it is not open")?;
+        Ok(rest.split_once('\n').context("the line is not whole")?.0.to_owned())
+    });
+    let own_port = own_port.await;
+    origin.front.process.pause();
+    let connect = || timeout(Duration::from_secs(3), TcpStream::connect(&origin.front.address));
+    while let Ok(client) = connect().await {
         client.unwrap().write_all(b"GET /b/k HTTP/1.1\r\nHost: h\r\n\r\n").await.unwrap();
     }
-    let verdict = connect().await.map(drop).context("it cannot connect");
-    expect_failure("crowd-turns-encoders-away", "it cannot connect", verdict);
+    for number in 0..SEGMENTS {
+        for (name, value) in [(format!("{number}.ts"), 0), ("index.m3u8".into(), number)] {
+            let put = origin.put(&name, value.to_string().as_bytes());
+            timeout(PATIENCE, send_to(&own_port, &put)).await.expect("it cannot connect");
+        }
+    }
+    origin.front.process.signal(Signal::CONT);
+    origin.front.until("stored_writes", 2 * SEGMENTS).await;
+    let playlist = origin.cluster.client().get(BUCKET, "live/index.m3u8").await.unwrap();
+    assert_eq!(playlist.unwrap().bytes, (SEGMENTS - 1).to_string());
 }

@@ -29,6 +29,9 @@ pub struct Args {
     /// Where clients reach it.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8080")]
     listen: String,
+    /// Where encoders reach it. However many clients crowd the other port, these connect at once.
+    #[arg(long, value_name = "HOST:PORT")]
+    listen_encoders: Option<String>,
     /// The most memory for writes that no server has acknowledged. A write of up to half of this, and
     /// at most 256M, can be sent again.
     #[arg(long, value_name = "BYTES", default_value = "512M", value_parser = parse_bytes)]
@@ -54,7 +57,17 @@ pub struct Args {
 
 /// Runs `front`.
 pub fn run(args: Args) -> Result<()> {
-    let Args { listen, spool: spool_bytes, cert, key, domains, log_json, beside, connect } = args;
+    let Args {
+        listen,
+        listen_encoders,
+        spool: spool_bytes,
+        cert,
+        key,
+        domains,
+        log_json,
+        beside,
+        connect,
+    } = args;
     ensure!(
         beside.is_none(),
         "HAProxy starts no front any more: give each encoder a `shardwright front` of its own, and \
@@ -67,6 +80,7 @@ pub fn run(args: Args) -> Result<()> {
     let has_panicked = process::prepare_to_outlive_panics();
     let listing: Addresses =
         Arc::new(move || Ok(connect.resolve_keyless().map_err(io::Error::other)?.0));
+    let ports = 1 + usize::from(listen_encoders.is_some());
     let options = Options {
         name: front_name(&listen),
         listing,
@@ -75,23 +89,30 @@ pub fn run(args: Args) -> Result<()> {
         spool_bytes,
         connections: Limits::default()
             .connections
-            .min(process::open_file_limit() / FILES_PER_CLIENT),
+            .min(process::open_file_limit() / FILES_PER_CLIENT / ports),
         https,
     };
-    let serving = serve(&listen, options, has_panicked);
+    let serving = serve((&listen, listen_encoders.as_deref()), options, has_panicked);
     Loops::start(default_threads())?.block_on(serving)
 }
 
 /// Whatever ends a front, if that can be caught, it first stores what it holds.
 async fn serve(
-    listen: &str,
+    (listen, listen_encoders): (&str, Option<&str>),
     options: Options,
     mut has_panicked: watch::Receiver<bool>,
 ) -> Result<()> {
     let hang_up = process::catch_hang_up()?;
     let mut signals = process::StopSignals::catch()?;
-    let listener = ReservedPort::reserve(listen).await.and_then(ReservedPort::open);
-    let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
+    let open = async |address: &str| {
+        let listener = ReservedPort::reserve(address).await.and_then(ReservedPort::open);
+        listener.with_context(|| format!("cannot listen on {address}"))
+    };
+    let (listener, mut for_encoders) = (open(listen).await?, None);
+    if let Some(address) = listen_encoders {
+        let address = for_encoders.insert(open(address).await?).local_addr()?;
+        info!(%address, "listening for encoders");
+    }
     info!(address = %listener.local_addr()?, spool_bytes = options.spool_bytes, "listening");
     let (stop, stopped) = oneshot::channel::<()>();
     let second_signal = async {
@@ -107,7 +128,7 @@ async fn serve(
         }
     };
     tokio::select! {
-        served = shardwright_front::serve(listener, options, async { _ = stopped.await }) => served?,
+        served = shardwright_front::serve((listener, for_encoders), options, async { _ = stopped.await }) => served?,
         () = second_signal => bail!("stopped at once, so the writes in the spool may be lost"),
     }
     ensure!(

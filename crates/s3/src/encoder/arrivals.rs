@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::backlog::Crossings;
-use super::door::{Round, Rounds};
+use super::door::{Port, Round};
 use super::merge::{Claim, Claims, Receipt};
 use super::opening::{Handshake, Opening, Openings};
 
@@ -30,7 +30,6 @@ pub struct Arrivals {
     first_read: Notify,
     pub(super) crossings: Crossings,
     pub(super) openings: Arc<Openings>,
-    pub(super) rounds: Rounds,
 }
 
 #[derive(Default)]
@@ -43,6 +42,7 @@ struct Numbers {
 /// One connection's place among the [`Arrivals`].
 pub struct Arrival {
     all: Arc<Arrivals>,
+    pub(crate) port: Arc<Port>,
     state: Mutex<State>,
     task: AtomicWaker,
 }
@@ -95,9 +95,10 @@ impl Turn {
 
 impl Arrivals {
     /// Numbers a connection that has just been accepted.
-    pub(crate) fn accept(self: &Arc<Self>, round: Round) -> Arc<Arrival> {
+    pub(crate) fn accept(self: &Arc<Self>, port: Arc<Port>, round: Round) -> Arc<Arrival> {
         let state = Mutex::new(State { is_unnoticed: true, round, ..State::default() });
-        let arrival = Arc::new(Arrival { all: self.clone(), state, task: AtomicWaker::new() });
+        let arrival =
+            Arc::new(Arrival { all: self.clone(), port, state, task: AtomicWaker::new() });
         let mut state = arrival.state.lock();
         arrival.renumber(&mut state);
         state.first_number = state.number;

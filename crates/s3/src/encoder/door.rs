@@ -18,13 +18,15 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, UnixStream};
 use tokio::sync::watch;
 use tokio::task::coop::{consume_budget, unconstrained};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::arrivals::Arrivals;
 use super::merge::ClockSetting;
 
 /// A write waits so long for a round's end. One that it then passes is refused.
 const ROUND_WAIT: Duration = Duration::from_secs(1);
+/// A port has no encoders once none has written for this long.
+const ENCODER_SILENCE: Duration = Duration::from_secs(60);
 
 /// What is known of the time before a connection came.
 #[derive(Clone, Copy, Default)]
@@ -32,6 +34,23 @@ pub struct Round {
     /// The last number that had been given out.
     pub after: u64,
     pub clock: ClockSetting,
+}
+
+/// What the connections of one port share.
+#[derive(Default)]
+pub struct Port {
+    pub(super) rounds: Rounds,
+    encoder_heard_at: Mutex<Option<Instant>>,
+}
+
+impl Port {
+    pub fn note_encoder(&self) {
+        *self.encoder_heard_at.lock() = Some(Instant::now());
+    }
+
+    pub fn has_encoders(&self) -> bool {
+        self.encoder_heard_at.lock().is_some_and(|at| at.elapsed() < ENCODER_SILENCE)
+    }
 }
 
 #[derive(Default)]
@@ -71,13 +90,14 @@ pub struct Door {
 
 struct Bell {
     arrivals: Arc<Arrivals>,
+    port: Arc<Port>,
     task: AtomicWaker,
 }
 
 impl Wake for Bell {
     fn wake(self: Arc<Self>) {
         let last = self.arrivals.last();
-        let mut begun = self.arrivals.rounds.begun.lock();
+        let mut begun = self.port.rounds.begun.lock();
         *begun = (begun.0 + 1, last);
         drop(begun);
         self.task.wake();
@@ -118,9 +138,9 @@ impl AsFd for Listener {
 }
 
 impl Door {
-    pub fn new(listener: &Listener, arrivals: Arc<Arrivals>) -> io::Result<Door> {
+    pub fn new(listener: &Listener, arrivals: Arc<Arrivals>, port: Arc<Port>) -> io::Result<Door> {
         shardwright_sys::note_receipts(listener.as_fd())?;
-        let bell = Arc::new(Bell { arrivals, task: AtomicWaker::new() });
+        let bell = Arc::new(Bell { arrivals, port, task: AtomicWaker::new() });
         bell.clone().wake();
         let round = Round { after: 0, clock: ClockSetting::now() };
         Ok(Door { bell, marker: UnixStream::pair()?, round })
@@ -128,7 +148,7 @@ impl Door {
 
     /// Notes that no connection will be accepted for a while.
     pub fn shut(&self) {
-        self.bell.arrivals.rounds.progress.send_modify(|it| it.is_shut = true);
+        self.bell.port.rounds.progress.send_modify(|it| it.is_shut = true);
     }
 
     /// The round of the connection that was accepted last.
@@ -137,7 +157,7 @@ impl Door {
     }
 
     pub async fn accept(&mut self, listener: &Listener) -> io::Result<(TcpStream, IpAddr)> {
-        let (bell, rounds) = (Waker::from(self.bell.clone()), &self.bell.arrivals.rounds);
+        let (bell, rounds) = (Waker::from(self.bell.clone()), &self.bell.port.rounds);
         rounds.progress.send_if_modified(|it| std::mem::take(&mut it.is_shut));
         consume_budget().await;
         loop {

@@ -14,7 +14,7 @@ use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
 
 use super::arrivals::{Arrival, Arrivals};
-use super::door::Round;
+use super::door::{Port, Round};
 use crate::transport::socket::peek;
 
 /// Each of these costs a system call at every accept.
@@ -35,13 +35,14 @@ impl Newcomers {
         &mut self,
         stream: TcpStream,
         arrivals: &Arc<Arrivals>,
+        port: &Arc<Port>,
         round: Round,
     ) -> Arc<Newcomer> {
         self.0.retain(|earlier| earlier.upgrade().is_some_and(|earlier| earlier.is_still_silent()));
         if self.0.len() == MAX_WATCHED {
             self.0.pop_front();
         }
-        let (arrival, accepted_at) = (arrivals.accept(round), Instant::now());
+        let (arrival, accepted_at) = (arrivals.accept(port.clone(), round), Instant::now());
         let newcomer = Arc::new(Newcomer { stream: Some(stream).into(), arrival, accepted_at });
         self.0.push_back(Arc::downgrade(&newcomer));
         newcomer

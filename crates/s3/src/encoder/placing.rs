@@ -7,6 +7,7 @@ use hyper::HeaderMap;
 use super::agent::is_ffmpeg;
 use super::arrivals::{Arrival, Arrivals, Turn};
 use super::backlog::{CROSSED, Written};
+use super::door::Port;
 use super::merge::{Claim, UNORDERED, Verdict};
 use super::opening::{Entry, SUPERSEDED};
 use crate::auth::token;
@@ -32,6 +33,7 @@ pub struct Placed {
     /// The condition of that turn, if it has one.
     pub must_be_last: Option<MustBeLast>,
     all: Arc<Arrivals>,
+    port: Arc<Port>,
     name: u64,
     written: Written,
     sent_after: Option<u64>,
@@ -84,7 +86,7 @@ impl Arrival {
         } else if sent_after.is_none() {
             all.with_claims(|claims| claims.open(name, claim));
             let mut open = OpenClaim { all: &all, name, claim, number: None };
-            let is_queue_empty = all.rounds.ended().await;
+            let is_queue_empty = self.port.rounds.ended().await;
             written.settled = all.last() + 1;
             self.note_claimed();
             all.polled_before(written.settled).await;
@@ -107,20 +109,21 @@ impl Arrival {
                 _ => refusal = Some(Crossed(UNORDERED)),
             }
         }
-        Placed { turn, must_be_last, all, name, written, sent_after, opened, refusal }
+        let port = self.port.clone();
+        Placed { turn, must_be_last, all, port, name, written, sent_after, opened, refusal }
     }
 }
 
 impl Placed {
     /// Says why the write is refused, if it is.
     pub async fn refusal(self) -> Option<Crossed> {
-        let Placed { turn, all, name, mut written, sent_after, opened, refusal, .. } = self;
+        let Placed { turn, all, port, name, mut written, sent_after, opened, refusal, .. } = self;
         if let Some(opened) = opened {
             all.read_before(turn.number).await;
             return (!opened.judge()).then_some(Crossed(SUPERSEDED));
         }
         let Some(sent_after) = sent_after else { return refusal };
-        all.rounds.ended().await;
+        port.rounds.ended().await;
         written.settled = all.last() + 1;
         all.read_before(written.settled).await;
         (!all.crossings.admit(name, written, sent_after)).then_some(Crossed(CROSSED))

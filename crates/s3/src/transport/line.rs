@@ -7,7 +7,8 @@
 //!
 //! Even that adds up, since each comes several times. Only a full queue in the kernel turns clients away for nothing, so
 //! only a few are accepted for each turn. But that would turn encoders away too. So while there are any, all
-//! connections are accepted at once, and theirs do not wait here.
+//! connections are accepted at once, and theirs do not wait here. A large enough crowd still keeps them out, so
+//! they are safe only on a port of their own, which has no line.
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, TcpStream};
@@ -20,7 +21,7 @@ use shardwright_sys::{has_hung_up, time_since_data};
 use tokio::task::{JoinHandle, yield_now};
 use tokio::time::Instant;
 
-use crate::encoder::door::Round;
+use crate::encoder::door::{Port, Round};
 
 /// So many connections may begin after a turn that was prompt, and only one after any other.
 const BATCH: u32 = 16;
@@ -61,14 +62,12 @@ struct Waiting {
 
 /// Whoever has a line.
 pub trait Steward: Sync {
-    /// Whether encoders are using the port.
-    fn has_encoders(&self) -> bool;
-
     /// Notes that a signed write to this path has been closed unread.
     fn note_dropped_write(&self, path: &str);
 }
 
 pub struct Line<'a> {
+    port: &'a Port,
     steward: Option<&'a dyn Steward>,
     waiting: VecDeque<Waiting>,
     capacity: usize,
@@ -84,8 +83,9 @@ pub struct Line<'a> {
 
 impl<'a> Line<'a> {
     /// With no steward, nobody waits.
-    pub fn new(capacity: usize, steward: Option<&'a dyn Steward>) -> Self {
+    pub fn new(capacity: usize, port: &'a Port, steward: Option<&'a dyn Steward>) -> Self {
         Line {
+            port,
             steward,
             waiting: VecDeque::new(),
             capacity,
@@ -105,7 +105,9 @@ impl<'a> Line<'a> {
 
     /// Keeps a connection, unless it may begin now.
     pub async fn enter(&mut self, visitor: Visitor) -> Option<Visitor> {
-        let Some(steward) = self.steward else { return Some(visitor) };
+        if self.steward.is_none() {
+            return Some(visitor);
+        }
         if self.waiting.is_empty() && self.credit > 0 {
             self.credit -= 1;
             return Some(visitor);
@@ -120,7 +122,7 @@ impl<'a> Line<'a> {
         }
         let Some(start) = Start::of(&bytes[..peeked.unwrap_or(0)]) else { return Some(visitor) };
         self.waiting.push_back(Waiting { visitor, start, since: Instant::now() - age });
-        self.intake -= u32::from(!steward.has_encoders());
+        self.intake -= u32::from(!self.port.has_encoders());
         if self.waiting.len() >= self.capacity
             && self.is_strained
             && let Some(oldest) = self.waiting.pop_front_if(|it| it.start != Start::Handshake)
@@ -235,10 +237,6 @@ mod tests {
     use super::*;
 
     impl Steward for Mutex<Vec<String>> {
-        fn has_encoders(&self) -> bool {
-            true
-        }
-
         fn note_dropped_write(&self, path: &str) {
             self.lock().push(path.into());
         }
@@ -251,7 +249,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_line_that_is_behind_passes_encoders_serves_the_newest_and_drops_the_abandoned() {
         let (listener, dropped) = (TcpListener::bind("127.0.0.1:0").unwrap(), Mutex::new(vec![]));
-        let mut line = Line::new(100, Some(&dropped));
+        let port = Port::default();
+        port.note_encoder();
+        let mut line = Line::new(100, &port, Some(&dropped));
         line.credit = 0;
         let mut clients = Vec::new();
         for (head, waits) in [

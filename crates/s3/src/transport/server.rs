@@ -24,7 +24,7 @@ use super::proxies::{
     Opening, {self},
 };
 use super::socket::{Latest, Lent, Socket, hang_up};
-use crate::encoder::door::{Door, Listener};
+use crate::encoder::door::{Door, Listener, Port};
 use crate::encoder::merge::Receipt;
 use crate::encoder::newcomers::{Newcomer, Newcomers};
 use crate::encoder::opening::Handshake;
@@ -52,8 +52,9 @@ pub async fn accept(
     let mut stop = pin!(stop);
     let mut newcomers = Newcomers::default();
     let listener = Listener::new(listener)?;
-    let mut door = Door::new(&listener, host.arrivals().clone())?;
-    let mut line = Line::new(limits.connections, host.steward());
+    let port = Arc::<Port>::default();
+    let mut door = Door::new(&listener, host.arrivals().clone(), port.clone())?;
+    let mut line = Line::new(limits.connections, &port, host.steward());
     let mut open = |connections: &mut Connections, Visitor { stream, peer, round }| {
         let stream = match TcpStream::from_std(stream) {
             Ok(stream) => stream,
@@ -61,7 +62,7 @@ pub async fn accept(
         };
         let watched = host.spares_unread().then(|| stream.as_raw_fd());
         let (host, https, counted) = (host.clone(), https.clone(), host.count_connection());
-        let newcomer = newcomers.admit(stream, host.arrivals(), round);
+        let newcomer = newcomers.admit(stream, host.arrivals(), &port, round);
         connections.open(peer, |connection, close_signal| {
             watched.inspect(|&socket| connection.spare_while_unread(socket));
             newcomer.arrival.clone().run(async move {
