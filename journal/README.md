@@ -352,6 +352,7 @@ the [known issues](../docs/known-issues.md).
 - [A stop drops the writes that wait at the limit on connections](bugs/data-loss/stop-drops-waiting-writes.md)
 - [A copy that a front has given up undoes a later write](bugs/data-loss/copy-in-doubt-undoes-a-later-write.md)
 - [A large upload behind a slow one of its key is given up](bugs/data-loss/large-upload-tires-behind-a-slow-one.md)
+- [A recovery destroyed the backlog of a voter that it did not go on from](bugs/data-loss/recovery-drops-a-backlog.md)
 
 ### Backups and disaster recovery
 
@@ -554,6 +555,7 @@ the [known issues](../docs/known-issues.md).
 - [A resumed fill undoes a client's delete](bugs/backups/resumed-fill-undoes-a-delete.md)
 - [A restore in stages leaves out the head's first tokens](bugs/backups/staged-restore-loses-tokens.md)
 - [After `restore --only`, restoring the rest brought back nothing](bugs/backups/staged-restore-restores-nothing.md)
+- [A restore took another restore's work for a client's, and lost values with exit status 0](bugs/backups/restores-writes-pass-for-a-clients.md)
 
 ### Wrong answers
 
@@ -766,6 +768,8 @@ the [known issues](../docs/known-issues.md).
 - [After a restore, a temporary key reached the next bucket of its name](bugs/security/temporary-key-reaches-the-next-owner.md)
 - [A temporary key reached what a restore is putting into its bucket from another](bugs/security/temporary-key-reads-during-a-restore.md)
 - [A key that could only put tested guesses at a value, and measured it](bugs/security/write-only-key-learns-of-values.md)
+- [Half a megabyte of puts with a forged token stopped every encoder of a server](bugs/security/forged-tokens-stall-encoders.md)
+- [Long heads took several times a server's memory, or its processor](bugs/security/long-heads-are-not-counted.md)
 
 ### Hangs, and repair that does not end
 

@@ -5,7 +5,9 @@ use anyhow::ensure;
 use futures::{StreamExt, stream};
 use shardwright_client::{LogQuery, NodeState};
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, eventually, files, long_key};
+use crate::harness::{
+    BUCKET, Cluster, KIB, Load, MIB, UNCACHED, eventually, files, long_key, shardwright, succeeds,
+};
 
 const SHORT_TAIL: [(&str, usize); 2] =
     [("log_memory_bytes", 64 * KIB), ("checkpoint_bytes", 32 * KIB)];
@@ -69,6 +71,25 @@ async fn a_paused_voter_catches_up_from_the_disk_of_a_leader_that_has_restarted(
     cluster.start(&others);
     cluster.resume(&[late]);
     conclude(cluster, load, late, 0).await;
+}
+
+/// From level 14 it may hold entries that neither the index nor the Raft log has.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_keeps_the_archive_of_a_voter_that_it_does_not_go_on_from() {
+    let mut cluster = with_short_tail(3).await;
+    cluster.kill(&[2]);
+    lengthen_log(&cluster).await;
+    cluster.kill(&[0, 1]);
+    let contents = |cluster: &Cluster, name| {
+        let files = files::contents(&cluster.data_dir(1).join(name));
+        Vec::from_iter(files.into_iter().map(|(_, bytes)| bytes))
+    };
+    let archive = contents(&cluster, "archive");
+    assert!(!archive.is_empty());
+    succeeds(shardwright("cluster recover --from 0 --yes --dir").arg(cluster.site.dir())).await;
+    cluster.start(&cluster.all());
+    cluster.settled().await;
+    assert!(contents(&cluster, "archive.generation-0") == archive);
 }
 
 /// The voter has neither restarted nor missed a share, so only its lag can keep it from being `up`.

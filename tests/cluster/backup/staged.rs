@@ -223,7 +223,7 @@ async fn what_a_part_has_left_out_is_not_forgotten_by_later_stages() {
 async fn the_old_versions_that_were_left_out_of_an_open_bucket_come_back_once_it_is_closed() {
     let ((source, store), new) = (backed_up().await, empty_cluster().await);
     new.client().create_bucket("tapes").await.unwrap();
-    new.client().open_bucket("tapes", &[]).await.unwrap();
+    new.client().open_bucket("tapes", &[String::new()]).await.unwrap();
     leaves_out(&new, &store, "restore --keep").await;
     new.client().close_bucket("tapes").await.unwrap();
     ok(&new, &store, "restore --keep").await;

@@ -5,14 +5,16 @@ use base64::prelude::*;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
+use shardwright_api::{CredentialKind, Grant, NewCredential, Right};
 use shardwright_client::Config;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::forms;
 use super::temporary_keys::{Temporary, at, parent};
 use crate::exhaustion::{allow_many_sockets, peak_memory_bytes};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Request};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Request};
 
 /// The same terms under another id, as a parent can derive them by itself.
 fn renamed(model: &Temporary, parent: &Config, id: &str) -> Temporary {
@@ -79,6 +81,75 @@ async fn a_temporary_key_with_anothers_id_does_not_get_that_ones_uploads_refused
         _ = answers.count() => {}
         stored = join_all((0..20).map(put)) => assert!(stored.iter().all(|it| it.0 == 200), "{stored:?}"),
     }
+}
+
+#[tokio::test]
+async fn thousands_of_writes_of_one_key_with_a_forged_token_hold_up_no_encoder() {
+    allow_many_sockets();
+    let mut cluster = Cluster::new(1).await;
+    let mut sockets = Vec::new();
+    for _ in 0..6000 {
+        sockets.push(TcpStream::connect(cluster.endpoint(0)).await.unwrap());
+    }
+    let forged = Request::new("PUT", &at(&cluster, 0, "k")).header("authorization: Bearer swt_x");
+    let forged = forged.head(1) + "x";
+    cluster.pause(&[0]);
+    for socket in &mut sockets {
+        socket.write_all(forged.as_bytes()).await.unwrap();
+    }
+    cluster.resume(&[0]);
+    let grant = Grant {
+        right: Right::Write,
+        buckets: Some([BUCKET.into()].into()),
+        prefix: Some("".into()),
+    };
+    let token = NewCredential::new(CredentialKind::Token, grant);
+    let token = cluster.client().create_credential(&token).await.unwrap().secret.0;
+    let put = Request::new("PUT", &at(&cluster, 0, "1.ts")).chunked("segment");
+    let put = put.header(&format!("authorization: Bearer {token}"));
+    let stored = timeout(PATIENCE, put.send()).await.expect("the encoder is held up");
+    assert_eq!(stored.0, 200, "{}", stored.1);
+}
+
+#[tokio::test]
+async fn long_heads_count_against_their_own_credential_once_they_are_authorised() {
+    allow_many_sockets();
+    let cluster = Cluster::new(1).await;
+    let (customer, padding) = (parent(&cluster).await, format!("x-pad: {}", "p".repeat(29_000)));
+    let put = Request::new("PUT", &at(&cluster, 0, "k")).header(&padding).signed(&customer);
+    let head = put.header("expect: 100-continue").head(1);
+    let mut taken = Vec::new();
+    loop {
+        let (mut socket, mut status) =
+            (TcpStream::connect(cluster.endpoint(0)).await.unwrap(), [0; 12]);
+        socket.write_all(head.as_bytes()).await.unwrap();
+        socket.read_exact(&mut status).await.unwrap();
+        match &status {
+            b"HTTP/1.1 100" => taken.push(socket),
+            _ => break assert_eq!(&status, b"HTTP/1.1 503"),
+        }
+    }
+    assert!((100..800).contains(&taken.len()), "{} heads are kept", taken.len());
+    let others = Request::new("PUT", &at(&cluster, 0, "k")).header(&padding).chunked("x");
+    assert_eq!(others.signed(&cluster.credentials()).send().await.0, 200);
+}
+
+#[tokio::test]
+async fn a_filter_or_a_list_of_signed_headers_that_nothing_could_match_is_refused() {
+    let cluster = Cluster::new(1).await;
+    let url = format!("http://{}/shardwright/log?bucket={BUCKET}&prefix=", cluster.endpoint(0));
+    for (bytes, status) in [(1024, 200), (1025, 400)] {
+        let read = Request::get(&(url.clone() + &"p".repeat(bytes))).signed(&cluster.credentials());
+        assert_eq!(read.send().await.0, status);
+    }
+    let head = Request::get(&at(&cluster, 0, "k")).signed(&cluster.credentials()).head(0);
+    let names: String = (0..100).map(|number| format!("{number};")).collect();
+    let head = head.replace("SignedHeaders=", &format!("SignedHeaders={names}"));
+    let (mut socket, mut answer) =
+        (TcpStream::connect(cluster.endpoint(0)).await.unwrap(), String::new());
+    socket.write_all(head.as_bytes()).await.unwrap();
+    socket.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.contains("lists more headers than"), "{answer}");
 }
 
 #[tokio::test]

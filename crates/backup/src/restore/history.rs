@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Ancestry, BucketOrigin, Key, Point, Position, RestoredRun};
+use shardwright_api::{
+    Ancestry, BucketOrigin, Key, Point, Position, RestoredRun, Snapshot, Versioning,
+};
 use shardwright_client::{Client, LogLine, LogOp};
 
 use super::attempt;
@@ -160,7 +162,7 @@ impl History {
             for (start, lines) in &mut stretches {
                 *lines += u64::from(position >= *start && !history.is_attempted(position));
             }
-            match history.note(line).filter(|(key, _)| scope.has_bucket(&key.bucket)) {
+            match history.note(line, snapshot).filter(|(key, _)| scope.has_bucket(&key.bucket)) {
                 Some((key, trace)) => facts.push(Slot::Object(key), &Fact::Trace(trace)).await,
                 None => Ok(()),
             }
@@ -259,7 +261,7 @@ impl History {
     }
 
     /// Takes in a line, and returns what it says of a key.
-    fn note(&mut self, line: LogLine) -> Option<(Key, Trace)> {
+    fn note(&mut self, line: LogLine, snapshot: &Snapshot) -> Option<(Key, Trace)> {
         let at = Position(line.position);
         self.shared_replays.extend(line.was.map(|was| (at, lines::digest(&line, was))));
         let (bucket, key) = (line.bucket.unwrap_or_default(), line.key.unwrap_or_default());
@@ -269,13 +271,15 @@ impl History {
         // An id begins with its version's position, unless it is null.
         let written = line.version_id.as_ref().and_then(|id| id.split('.').next()?.parse().ok());
         let (change, is_attempted) = (Changed::Yes { at, is_expiry }, self.is_attempted(at));
+        let has_versions =
+            snapshot.buckets.get(&bucket).is_some_and(|it| it.versioning != Versioning::Off);
         let trace = match line.op {
             LogOp::CreateBucket if is_attempted => {
                 self.restored_buckets.insert(bucket);
                 return None;
             }
             // Whichever restore is unfinished, its markers only stand between the versions that it adds.
-            LogOp::Delete if line.version_id.is_some() && self.is_unfinished(at) => return None,
+            LogOp::Delete if has_versions && self.is_unfinished(at) => return None,
             LogOp::DeleteVersion if is_attempted || self.is_of_unfinished_part(at) => {
                 Trace::AttemptedRemoval(written.unwrap_or_default())
             }

@@ -2,7 +2,7 @@
 //!
 //! A server learns of a new generation from its configuration or from a peer, and saves that
 //! durably. Its identity file then names an earlier one, so the directory cannot be loaded, and the
-//! server rejoins with its shares. A voter's Raft log and index may hold writes that the recovery
+//! server rejoins with its shares. A voter's Raft log, archive and index may hold writes that the recovery
 //! has abandoned, so they are renamed and never removed.
 
 use std::sync::Arc;
@@ -56,7 +56,7 @@ pub(super) fn enter(disk: &dyn Disk, owner: Owner, generation: Generation) -> Re
 /// Renames what makes the directory a voter of an earlier generation. The identity goes last, so a
 /// crash leaves the next run a reason to rename the rest.
 pub(super) fn retire_voter(disk: &dyn Disk, generation: Generation) -> Result<(), Stop> {
-    set_aside(disk, &["raft", "index", IDENTITY], generation)
+    set_aside(disk, &["raft", "archive", "index", IDENTITY], generation)
 }
 
 /// Renames `raft` to `raft.generation-0`, and so on. It never takes a name that is in use.

@@ -129,6 +129,11 @@ impl Scope {
         Ok(scope)
     }
 
+    /// Whether a policy can have said so much. Each pattern takes four of its characters.
+    pub fn fits_a_policy(&self) -> bool {
+        self.listings.len() <= MAX_POLICY_CHARACTERS / 4
+    }
+
     fn add(&mut self, statement: &Value) -> S3Result<()> {
         let statement = fields(statement, &["Sid", "Effect", "Action", "Resource", "Condition"])?;
         if list(statement, "Effect")? != ["Allow"] {

@@ -250,6 +250,10 @@ impl<'a> Signature<'a> {
         // Any order will do, since older curl sorts `a-b` before `a`. A repeated name would let an
         // attacker have one long header hashed many times.
         let mut signed: Vec<_> = self.signed_headers.split(';').collect();
+        // Each name is looked up again for every way in which a proxy may have changed the request.
+        if signed.len() > head.headers.len() + hops::COPIES.len() {
+            return Err(malformed("the signature lists more headers than the request has"));
+        }
         signed.sort_unstable();
         if signed.windows(2).any(|pair| pair[0] == pair[1])
             || self.signed_headers.bytes().any(|byte| byte.is_ascii_uppercase())

@@ -54,7 +54,7 @@ impl Terms {
         });
         let why = "the session token is damaged, or is another key's";
         terms
-            .filter(|terms| terms.id == id)
+            .filter(|terms| terms.id == id && terms.scope.as_ref().is_none_or(Scope::fits_a_policy))
             .ok_or_else(|| custom(StatusCode::BAD_REQUEST, "InvalidToken", why))
     }
 }
@@ -125,6 +125,15 @@ mod tests {
         );
         assert_eq!(Terms::decode(&token, "id").unwrap().session_token(), token);
         assert!(Terms::decode(&token, "other").is_err());
+
+        let mut forged = BASE64.decode_to_vec(&token[SESSION_TOKEN_PREFIX.len()..]).unwrap();
+        let pattern = forged.split_off(forged.len() - 2);
+        for (count, is_taken) in [(512_u16, true), (513, false)] {
+            let count_bytes = postcard::to_extend(&count, Vec::new()).unwrap();
+            let all = [&forged[..forged.len() - 1], &count_bytes, &pattern.repeat(count.into())];
+            let token = format!("{SESSION_TOKEN_PREFIX}{}", BASE64.encode_to_string(all.concat()));
+            assert_eq!(Terms::decode(&token, "id").is_ok(), is_taken, "{count} patterns");
+        }
 
         let mut terms = Terms::decode(&token, "id").unwrap();
         terms.scope.as_mut().unwrap().created_ms = Some(1);

@@ -7,6 +7,7 @@
 
 mod brake;
 pub mod documents;
+pub mod long_heads;
 pub mod pool;
 pub mod porch;
 pub mod slow_uploads;
@@ -16,6 +17,7 @@ mod unauthorised;
 use std::sync::Arc;
 
 use self::brake::Brake;
+use self::long_heads::LongHeads;
 use self::pool::Pool;
 use self::porch::Porch;
 use self::stalls::Stalls;
@@ -41,6 +43,7 @@ pub struct Budgets {
     pub slow_uploads: Arc<Pool>,
     pub stalls: Stalls,
     pub unauthorised: Unauthorised,
+    pub long_heads: LongHeads,
     pub brake: Brake,
     pub porch: Porch,
 }
@@ -55,6 +58,7 @@ impl Budgets {
             slow_uploads: Pool::new(limits.write_memory_bytes),
             stalls: Stalls::new(limits),
             unauthorised: Unauthorised::default(),
+            long_heads: LongHeads::default(),
             brake: Brake::default(),
             porch: Porch::default(),
         }

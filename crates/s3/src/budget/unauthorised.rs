@@ -18,9 +18,9 @@ use crate::reply::error::from_service;
 use crate::request::head;
 use crate::transport::connections::Connection;
 
-const CAPACITY_BYTES: u64 = 64 << 20;
+pub(super) const CAPACITY_BYTES: u64 = 64 << 20;
 /// A head is kept as it was read, as it was parsed, and in parts as it was decoded.
-const COPIES_OF_HEAD: usize = 3;
+pub(super) const COPIES_OF_HEAD: usize = 3;
 
 pub struct Unauthorised(Arc<Semaphore>);
 

@@ -130,7 +130,7 @@ impl Arrivals {
     }
 
     /// Looks for something whenever the first unread connection has been read, or a claim has ended.
-    pub(super) async fn until<T>(&self, look: impl Fn() -> Option<T>) -> T {
+    async fn until<T>(&self, look: impl Fn() -> Option<T>) -> T {
         loop {
             let read = self.first_read.notified();
             if let Some(found) = look() {

@@ -9,6 +9,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::LazyLock;
+use std::task::Waker;
 use std::time::{Duration, Instant, SystemTime};
 
 use tokio::net::TcpStream;
@@ -18,6 +19,8 @@ use super::door::Round;
 /// Why a write is refused.
 pub const UNORDERED: &str = "its key was written on another connection at the same time, and nothing shows \
      which write was sent last: wait for each answer, or keep a key's writes to one connection";
+/// Each of a key's claims is compared with all the others, so a further one is refused.
+const MAX_CLAIMS: usize = 1024;
 /// Two readings of the clocks differ by less, unless one has been set.
 const CLOCK_NOISE: Duration = Duration::from_micros(100);
 /// A time that is counted in the kernel's ticks is off by less. A tick has up to 10 ms, and a stalled processor
@@ -114,6 +117,8 @@ pub struct Claims {
 #[derive(Default)]
 struct Key {
     claims: Vec<Claim>,
+    /// Those that have been told to wait, by their connections. Only the one that is next is ever woken.
+    waiting: HashMap<u64, Waker>,
     /// The highest number that has gone ahead of them.
     passed: u64,
 }
@@ -134,9 +139,15 @@ impl Claims {
         self.numbers.first().map(|it| it.0)
     }
 
-    pub fn open(&mut self, name: u64, claim: Claim) {
-        self.numbers.insert((claim.number, claim.connection));
-        self.keys.entry(name).or_default().claims.push(claim);
+    /// Returns whether there was room for it.
+    pub fn open(&mut self, name: u64, claim: Claim) -> bool {
+        let key = self.keys.entry(name).or_default();
+        let has_room = key.claims.len() < MAX_CLAIMS;
+        if has_room {
+            self.numbers.insert((claim.number, claim.connection));
+            key.claims.push(claim);
+        }
+        has_room
     }
 
     /// Ends a claim, whose write has gone ahead with a number, or has not.
@@ -145,43 +156,62 @@ impl Claims {
         let key = self.keys.get_mut(&name).expect("the claim is open");
         key.claims.retain(|it| it.connection != claim.connection);
         key.passed = key.passed.max(number.unwrap_or_default());
+        key.waiting.remove(&claim.connection);
         if key.claims.is_empty() {
             self.keys.remove(&name);
+        } else {
+            key.wake(key.next().0.connection);
         }
     }
 
-    /// Judges a claim that has waited for all that came before the number `settled`.
-    pub fn judge(&mut self, name: u64, connection: u64, settled: u64) -> Verdict {
-        let Key { claims, passed } = self.keys.get_mut(&name).expect("the claim is open");
-        let own = claims.iter_mut().filter(|it| it.connection == connection);
+    /// Judges a claim that has waited for all that came before the number `settled`. If it must wait on, its
+    /// task is woken when it should ask again.
+    pub fn judge(&mut self, name: u64, connection: u64, settled: u64, task: &Waker) -> Verdict {
+        let key = self.keys.get_mut(&name).expect("the claim is open");
+        let own = key.claims.iter_mut().filter(|it| it.connection == connection);
         own.for_each(|it| it.settled = Some(settled));
-        let (new, kept) =
-            (claims.iter().filter(|it| it.is_new()), claims.iter().filter(|it| !it.is_new()));
-        // New connections are queued as they were opened, and may have been written to in another order.
-        let has_times = new.clone().all(|it| it.receipt.at.is_some());
-        let first = new.clone().min_by_key(|it| (it.receipt.at.filter(|_| has_times), it.number));
-        let opened_before = first.map_or(0, |it| it.number);
-        let is_passed = |claim: &Claim| claim.is_new() && claim.number < opened_before;
-        let is_doubtful =
-            |claim: &&Claim| is_passed(claim) && first.is_some_and(|it| !claim.surely_follows(it));
-        if let Some(doubtful) = new.clone().find(is_doubtful) {
-            return if doubtful.connection == connection { Verdict::Refuse } else { Verdict::Wait };
-        }
-        let (next, proof) = match (first, kept.min_by_key(|it| it.number)) {
-            (Some(new), Some(kept)) => earlier(new, kept),
-            (new, kept) => (new.or(kept).expect("the claim is open"), Some(Proof::Numbers)),
-        };
-        let (rests_on_time, is_new) = (next.rests_on_time, next.is_new());
+        let (next, proof, opened_before) = key.next();
         let later = match proof {
-            _ if next.connection != connection => return Verdict::Wait,
+            _ if next.connection != connection => {
+                key.waiting.insert(connection, task.clone());
+                key.wake(next.connection);
+                return Verdict::Wait;
+            }
             None => return Verdict::Refuse,
             Some(Proof::Numbers) => None,
             Some(Proof::TimeOf(later)) => Some(later),
         };
-        for claim in claims {
-            claim.rests_on_time |= Some(claim.connection) == later || is_new && is_passed(claim);
+        for claim in &mut key.claims {
+            let is_passed = next.is_new() && claim.is_new() && claim.number < opened_before;
+            claim.rests_on_time |= Some(claim.connection) == later || is_passed;
         }
-        Verdict::Go { passed: *passed, rests_on_time }
+        Verdict::Go { passed: key.passed, rests_on_time: next.rests_on_time }
+    }
+}
+
+impl Key {
+    fn wake(&mut self, connection: u64) {
+        self.waiting.remove(&connection).into_iter().for_each(Waker::wake);
+    }
+
+    /// The claim that is decided next, what proves that it may go, and the number of the first new one.
+    fn next(&self) -> (Claim, Option<Proof>, u64) {
+        let [new, kept] =
+            [true, false].map(|is_new| self.claims.iter().filter(move |it| it.is_new() == is_new));
+        // New connections are queued as they were opened, and may have been written to in another order.
+        let has_times = new.clone().all(|it| it.receipt.at.is_some());
+        let first = new.clone().min_by_key(|it| (it.receipt.at.filter(|_| has_times), it.number));
+        let opened_before = first.map_or(0, |it| it.number);
+        let is_doubtful = |claim: &&Claim| {
+            claim.number < opened_before && first.is_some_and(|it| !claim.surely_follows(it))
+        };
+        let (next, proof) =
+            match (new.clone().find(is_doubtful), first, kept.min_by_key(|it| it.number)) {
+                (Some(doubtful), ..) => (doubtful, None),
+                (_, Some(new), Some(kept)) => earlier(new, kept),
+                (_, new, kept) => (new.or(kept).expect("a claim is open"), Some(Proof::Numbers)),
+            };
+        (*next, proof, opened_before)
     }
 }
 
@@ -214,6 +244,10 @@ fn earlier<'a>(new: &'a Claim, kept: &'a Claim) -> (&'a Claim, Option<Proof>) {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::mpsc::{Sender, channel};
+    use std::task::Wake;
+
     use super::*;
 
     #[test]
@@ -241,7 +275,36 @@ mod tests {
                     },
                 );
             }
-            assert_eq!([1, 2].map(|it| claims.judge(7, it, 3)), [Verdict::Wait, verdict]);
+            assert_eq!(
+                [1, 2].map(|it| claims.judge(7, it, 3, Waker::noop())),
+                [Verdict::Wait, verdict]
+            );
+        }
+    }
+
+    #[test]
+    fn a_keys_claims_are_bounded_and_each_is_woken_once() {
+        struct Task(u64, Sender<u64>);
+        impl Wake for Task {
+            fn wake(self: Arc<Self>) {
+                self.1.send(self.0).unwrap();
+            }
+        }
+        let claim = |number| {
+            let (receipt, settled, rests_on_time) = Default::default();
+            Claim { connection: number, number, round: None, receipt, settled, rests_on_time }
+        };
+        let (mut claims, (wake, woken)) = (Claims::default(), channel());
+        let count = (1..5000).filter(|&number| claims.open(7, claim(number))).count() as u64;
+        assert_eq!(count, MAX_CLAIMS as u64);
+        let judge = |claims: &mut Claims, number| {
+            claims.judge(7, number, 5000, &Arc::new(Task(number, wake.clone())).into())
+        };
+        assert!((2..=count).all(|number| judge(&mut claims, number) == Verdict::Wait));
+        for number in 1..count {
+            assert!(matches!(judge(&mut claims, number), Verdict::Go { .. }));
+            claims.close(7, &claim(number), Some(number));
+            assert_eq!(Vec::from_iter(woken.try_iter()), [number + 1]);
         }
     }
 
@@ -254,6 +317,9 @@ mod tests {
             let (connection, settled, rests_on_time) = (number, None, false);
             claims.open(7, Claim { connection, number, round, receipt, settled, rests_on_time });
         }
-        assert_eq!(claims.judge(7, 1, 3), Verdict::Go { passed: 0, rests_on_time: false });
+        assert_eq!(
+            claims.judge(7, 1, 3, Waker::noop()),
+            Verdict::Go { passed: 0, rests_on_time: false }
+        );
     }
 }

@@ -1,6 +1,8 @@
 //! Giving a write its place among those of its credential and key, at a server or at a front.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 
 use hyper::HeaderMap;
 
@@ -83,15 +85,23 @@ impl Arrival {
             let peer = peer.filter(|_| token::presented(headers).is_none());
             let name = all.crossings.name((sender, peer), path);
             opened = claim.receipt.is_first.then(|| all.openings.enter(name, turn.number, opening));
+        } else if sent_after.is_none() && !all.with_claims(|claims| claims.open(name, claim)) {
+            refusal = Some(Crossed(UNORDERED));
         } else if sent_after.is_none() {
-            all.with_claims(|claims| claims.open(name, claim));
             let mut open = OpenClaim { all: &all, name, claim, number: None };
             let is_queue_empty = self.port.rounds.ended().await;
             written.settled = all.last() + 1;
             self.note_claimed();
             all.polled_before(written.settled).await;
-            let judge = || all.with_claims(|it| it.judge(name, claim.connection, written.settled));
-            let verdict = all.until(|| Some(judge()).filter(|it| *it != Verdict::Wait)).await;
+            let judged = poll_fn(|cx| {
+                match all
+                    .with_claims(|it| it.judge(name, claim.connection, written.settled, cx.waker()))
+                {
+                    Verdict::Wait => Poll::Pending,
+                    verdict => Poll::Ready(verdict),
+                }
+            });
+            let verdict = judged.await;
             self.look_again();
             match verdict {
                 Verdict::Go { passed, rests_on_time }

@@ -5,6 +5,7 @@ use shardwright_api::{Keyring, Op};
 
 use crate::auth::caller::Caller;
 use crate::auth::tenure;
+use crate::bucket::deletes::MAX_KEY_BYTES;
 use crate::request::query::Query;
 
 pub struct Scope {
@@ -20,10 +21,12 @@ impl Scope {
             (None | Some(""), _) => {
                 return Err(s3_error!(InvalidArgument, "a filter needs bucket=NAME"));
             }
-            (Some(bucket), prefix) => (bucket.to_owned(), prefix.unwrap_or_default().into()),
+            (Some(bucket), prefix) => (bucket.to_owned(), prefix.unwrap_or_default().to_owned()),
         };
         if query.get("op").is_some() {
             Err(s3_error!(InvalidArgument, "appends are in no bucket: give either op or bucket"))
+        } else if bucket.len().max(prefix.len()) > MAX_KEY_BYTES {
+            Err(s3_error!(InvalidArgument, "a filter may have {MAX_KEY_BYTES} bytes, as a key may"))
         } else if bucket.contains('/') {
             Err(s3_error!(InvalidArgument, "a bucket's name has no slash: give the rest as prefix"))
         } else if tenure::shown_buckets(caller, keyring).is_some_and(|it| !it.contains(&bucket)) {

@@ -38,6 +38,7 @@ use crate::budget::Budgets;
 use crate::budget::documents::{
     STATUS_BYTES, {self},
 };
+use crate::budget::long_heads::Stalled;
 use crate::encoder::Encoders;
 use crate::encoder::agent::RefusedEncoder;
 use crate::encoder::arrivals::Arrival;
@@ -249,8 +250,10 @@ impl Router {
     /// Answers a read that has missed, once the key has been put or the wait has ended. Everything
     /// but the wait itself is boxed, so that a waiting read's future stays small.
     async fn answer_after(&self, mut wait: Wait, mut exchange: Box<Exchange<'_>>) -> Reply {
-        let _stall = waiting::has_long_head(&exchange.head)
-            .then(|| self.budgets.stalls.count(&exchange.raw_body.connection));
+        let _stall = waiting::has_long_head(&exchange.head).then(|| {
+            exchange.head.extensions.insert(Stalled);
+            self.budgets.stalls.count(&exchange.raw_body.connection)
+        });
         loop {
             let (outcome, is_last) =
                 match exchange.counted.waiting(wait.next(&self.ends_waits)).await {
@@ -463,6 +466,7 @@ impl Router {
         let head = request.head;
         let (Authenticated { caller, claim, .. }, basis) =
             self.admit(request, form, raw_body, entry).await?;
+        let _head = self.budgets.long_heads.reserve(&raw_body.connection, head)?;
         if let Some(Crossed(why)) = head.extensions.get() {
             return Err(s3_error!(OperationAborted, "{why}"));
         }

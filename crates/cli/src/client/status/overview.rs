@@ -129,8 +129,8 @@ impl Overview<'_> {
         };
         let advice = (self.status.keeps_lost_writes && self.status.nodes.iter().any(lacks_room))
             .then(|| {
-                "a voter has no room for the recovered index: move its `index.generation-*` and \
-             `raft.generation-*` to another disk"
+                "a voter has no room for the recovered index: move its `index.generation-*`, \
+             `raft.generation-*` and `archive.generation-*` to another disk"
                     .to_owned()
             });
         self.status.problem.iter().chain(&self.status.refusing).cloned().chain(others).chain(advice)
