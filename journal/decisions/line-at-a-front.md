@@ -32,6 +32,10 @@ The last option spends all the time on that, for the encoders' sake. It served n
 The line, in `transport/line.rs`. Sixteen connections begin after a prompt turn, and one after a slow one. Once the line is long the newest goes first, or a client that does not keep its connections would always begin just as it gives up.
 While the port has had an encoder's write within a minute, all connections are accepted at once, so that the kernel's queue has room. Otherwise only a few are for each turn.
 
+## With a port for encoders
+
+`benchmarks/front-limit` runs a front for a tenth of the time, beside eight ffmpegs.
+
 ## What is left
 
 [Encoders need a port of their own](../bugs/availability/crowd-turns-encoders-away.md) to be safe from any crowd. Servers have the same code, but no line: that was not tried.

@@ -31,6 +31,8 @@ pub const HEADS: &str = "heads/";
 pub const SPARES: &str = "spares/";
 pub const RECEIPTS: &str = "receipts/";
 pub const FULLS: &str = "full/";
+/// The heads that a cluster has been given only in part, and that end no branch.
+pub const KEPT: &str = "kept/";
 pub const FLOORS: &str = "floors/";
 pub const PAGES: &str = "pages/";
 pub const DATA: &str = "data/";

@@ -23,8 +23,8 @@ use shardwright_api::Digest;
 use crate::catalog::Catalog;
 use crate::copies::{self, Found, Likeness, likeness};
 use crate::format::{
-    DATA, Entry, FLOORS, FULLS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record, SPARES, Slot,
-    floor_pages, padded,
+    DATA, Entry, FLOORS, FULLS, HEADS, HeadName, KEPT, Manifest, PAGES, RECEIPTS, Record, SPARES,
+    Slot, floor_pages, padded,
 };
 use crate::index::Index;
 use crate::progress::{Amount, Progress};
@@ -39,7 +39,7 @@ const UNSOUND: &str =
 pub struct Pruned {
     /// The oldest head that is left.
     pub oldest: HeadName,
-    /// Whether that is only kept because it ends a branch.
+    /// Whether that is only kept because it ends a branch, or has been restored only in part.
     pub ends_branch: bool,
     /// The values for whose sake that is kept: a later head lacks them.
     pub last_copies: Vec<Slot>,
@@ -78,7 +78,10 @@ async fn hide(
 ) -> Result<Pruned> {
     progress.begin("reading the index", Amount::default());
     let wanted = catalog.heads().rev().take(keep.get()).last().expect("a backup has a head");
-    let tip = catalog.tips().first().copied().filter(|&tip| tip < wanted && !drops_branches);
+    let kept = store.list(KEPT, None).await?.into_iter();
+    let kept = kept.filter_map(|it| HeadName::parse(&it.key[KEPT.len()..]));
+    let tip = kept.filter(|&it| catalog.heads().any(|head| head == it)).chain(catalog.tips()).min();
+    let tip = tip.filter(|&tip| tip < wanted && !drops_branches);
     let copies = last_copies(store, catalog, tip.unwrap_or(wanted)).await?;
     let oldest = copies.iter().map(|it| it.head).min().or(tip).unwrap_or(wanted);
     // A floor hides the other heads of its number, so it must be the last of those.
@@ -117,7 +120,7 @@ async fn unwanted(
     let (mut unwanted, mut total) = (Spool::default(), Amount::default());
     let Some(floor) = catalog.floor() else { return Ok((unwanted, total)) };
     let Needed { stems, data } = needed(store, catalog, floor).await.context(UNSOUND)?;
-    for folder in [HEADS, RECEIPTS, SPARES, FULLS, FLOORS, PAGES, DATA] {
+    for folder in [HEADS, RECEIPTS, SPARES, FULLS, KEPT, FLOORS, PAGES, DATA] {
         // Another prune may go by another object for the same floor.
         let end = floor.number + u64::from(folder != FLOORS);
         let is_old = |name: &str| {

@@ -10,4 +10,6 @@
 
 We first told markers by the version id in their lines, but a delete's line has none. The bucket's versioning tells them.
 
+The tester also found that `prune` deleted a head from which values had been left out, unless that was the last of its branch. Only the new branch protected it. The restore now leaves an empty object in `kept/`, at which `prune` stops as at a branch's end (`prune_keeps_a_head_that_was_restored_in_part_though_it_is_not_the_last`). Such a restore needs a key that can put.
+
 **Cost.** `--keep` exits with 1 in more cases. It could replace an older head's values by itself, but that would undo a deliberate return to that head, so it takes `--overwrite`.

@@ -9,7 +9,7 @@ use shardwright_api::Versioning;
 use super::credentials::{confirm, issue, statuses};
 use super::generated::interrupt;
 use super::stalled::Stalled;
-use super::{command, heads, leaves_out, ok, refused};
+use super::{command, heads, leaves_out, objects, ok, refused};
 use crate::harness::backup::{appends, empty_cluster};
 use crate::harness::{BUCKET, Cluster, expect_failure, last_release, random, succeeds};
 use crate::mirror::recover;
@@ -254,6 +254,23 @@ async fn an_older_heads_values_do_not_pass_for_a_clients_so_prune_keeps_the_newe
         ok(&new, &store, "restore --head 2 --overwrite").await;
         assert_eq!(contents(&new, "news").await, contents(&source, "news").await);
     }
+}
+
+#[tokio::test]
+async fn prune_keeps_a_head_that_was_restored_in_part_though_it_is_not_the_last() {
+    let (source, store) = backed_up().await;
+    source.client().delete("news", "0").await.unwrap();
+    ok(&source, &store, "run").await;
+    let new = empty_cluster().await;
+    ok(&new, &store, "restore --head 1 --only live").await;
+    ok(&new, &store, "run").await;
+    ok(&new, &store, "prune --keep 1").await;
+    ok(&new, &store, "restore --head 1 --keep").await;
+    assert!(new.client().get("news", "0").await.unwrap().is_some());
+    ok(&new, &store, "run").await;
+    ok(&new, &store, "prune --keep 1 --drop-branches").await;
+    assert!(matches!(heads(&store).await[..], [(4, ..)]));
+    assert!(objects(&store, "kept/").await.is_empty());
 }
 
 #[tokio::test]

@@ -78,4 +78,8 @@ async fn a_redirect_has_the_files_name() {
         location.starts_with("http://127.0.0.1/done?name=a%26b%20%231.mp4&bucket="),
         "{location}"
     );
+    let long = format!("http://127.0.0.1/{}", "${filename}".repeat(100));
+    let name = format!(r#"filename="{}""#, "n".repeat(100));
+    let answer = form(cluster, &[("success_action_redirect", &long)], &name).begin().await;
+    assert_eq!(answer.status(), 400);
 }

@@ -1,12 +1,16 @@
 //! HTTPS, with our own clients.
 
 use std::fs;
+use std::io::ErrorKind::WouldBlock;
 
 use anyhow::ensure;
 use shardwright_client::{Config, Error, Trust};
 use shardwright_net::HttpsAuthority;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 
 use super::Up;
+use crate::exhaustion::allow_many_sockets;
 use crate::harness::{BUCKET, MIB, Value, eventually, shardwright, succeeds, tls};
 
 #[tokio::test]
@@ -74,4 +78,32 @@ async fn a_server_sends_nothing_between_its_handshake_and_its_answer() {
     let up = Up::new(1, "--https").await;
     let ca = up.file.ca.as_ref().unwrap();
     assert_eq!(tls::tickets_sent_by(&up.file.nodes[0].endpoint, ca).await, 0);
+}
+
+#[tokio::test]
+async fn unfinished_handshakes_count_as_stalls() {
+    const PLACES: usize = 3584;
+    allow_many_sockets();
+    let up = Up::new(1, "--https").await;
+    // One whole record, of a hello that says that it has 64 kB.
+    let start = [&[22, 3, 1, 40, 4, 1, 0, 250, 0][..], &[0; 40 * 256]].concat();
+    let begin = async || {
+        let mut socket = TcpStream::connect(&up.file.nodes[0].endpoint).await.unwrap();
+        socket.write_all(&start).await.unwrap();
+        socket
+    };
+    let mut sockets = Vec::new();
+    for _ in 0..PLACES + 500 {
+        sockets.push(begin().await);
+    }
+    let is_open = |it: &&TcpStream| it.try_read(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
+    // Room is made as a new one comes.
+    eventually("the excess to be closed", async || {
+        let open = sockets.iter().filter(is_open).count();
+        sockets.push(begin().await);
+        ensure!(open.abs_diff(PLACES) < 20, "{open} are open");
+        Ok(())
+    })
+    .await;
+    up.at(0, &up.founding_key()).put(BUCKET, "key", "value").await.unwrap();
 }

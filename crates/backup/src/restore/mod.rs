@@ -40,6 +40,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use shardwright_api::{AttemptId, BackupChange, Fence, Secret};
 use shardwright_client::Client;
 use tokio::sync::Semaphore;
@@ -55,7 +56,7 @@ use self::survey::Cluster;
 use self::values::{WRITING_BYTES, Writer};
 use crate::access;
 use crate::catalog::Catalog;
-use crate::format::{HeadName, Manifest};
+use crate::format::{HeadName, KEPT, Manifest};
 use crate::index::Index;
 use crate::progress::{Amount, Progress};
 use crate::snapshot::{self, Held, Wanted, holding};
@@ -238,6 +239,12 @@ pub async fn restore(
             let restored =
                 restore.carry_out((&cluster, &withheld), (&plan, work), &mut report).await?;
             let restored = Restored { revoked, ..restored };
+            // The cluster's next head begins a branch, which keeps only the last head of this one.
+            let is_partial = report.left_out > 0 || !scope.is_all() && cluster.relation.is_stranger;
+            if is_partial && !catalog.tips().contains(&name) {
+                let noted = store.put(&format!("{KEPT}{name}"), Bytes::new()).await;
+                noted.context("cannot note in the backup that `prune` must keep this head")?;
+            }
             let concluded =
                 restore.conclude((held, cluster, traces), (plan, withheld), report, restored);
             Box::pin(concluded).await

@@ -350,7 +350,9 @@ impl Prune {
         say!("deleted {deleted}; the oldest head is {oldest}");
         print_all("a later head lacks what only that one has", &pruned.last_copies);
         if pruned.ends_branch {
-            say!("more heads are kept, since an earlier branch ends there: see --drop-branches");
+            say!(
+                "more heads are kept, since an earlier branch ends there, or that head was restored only in part: see --drop-branches"
+            );
         }
         Ok(())
     }

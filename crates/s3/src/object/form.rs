@@ -19,6 +19,8 @@ use crate::request::virtual_hosts::as_sent;
 use crate::write::id;
 
 const FILE_NAME: &str = "${filename}";
+/// An answer repeats the request's `Origin` beside it, and a balancer takes too long a head for a dead server.
+const MAX_REDIRECT_BYTES: usize = 8 << 10;
 const REDIRECTS: [&str; 2] = ["success_action_redirect", "redirect"];
 /// The only headers of the POST that count, which a proxy may have added. The policy covers none.
 const PASSED_ON: [&str; 4] = [id::HEADER, ONCE_HEADER, CALL_OFF_HEADER, STEERING_HEADER];
@@ -119,6 +121,9 @@ pub fn for_answer(mut fields: Fields, file_name: &FileName) -> S3Result<Fields> 
     let redirects = fields.iter_mut().filter(|(name, _)| is_redirect(name));
     let escaped = file_name.as_ref().map(|name| escape(name, ESCAPED).to_string());
     fill_in(redirects.map(|(_, url)| url), &escaped)?;
+    if fields.iter().any(|(name, url)| is_redirect(name) && url.len() > MAX_REDIRECT_BYTES) {
+        return Err(s3_error!(InvalidArgument, "a redirect may have {MAX_REDIRECT_BYTES} bytes"));
+    }
     Ok(fields)
 }
 

@@ -21,7 +21,7 @@ use tokio::net::TcpStream;
 use tokio::task::yield_now;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
-use super::connections::CloseSignal;
+use super::connections::{CloseSignal, Connection};
 use super::host::{Host, Link, Reception};
 use super::socket::Latest;
 use super::wire::{Incoming, Wire};
@@ -48,6 +48,10 @@ impl Host for Router {
 
     fn count_connection(&self) -> Box<dyn Send> {
         Box::new(self.requests.connected())
+    }
+
+    fn count_stall(&self, connection: &Arc<Connection>) -> Box<dyn Send> {
+        Box::new(self.budgets.stalls.count(connection))
     }
 
     async fn receive(&self, read: &[u8], stream: &TcpStream) -> Reception {

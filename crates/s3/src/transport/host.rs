@@ -28,6 +28,11 @@ pub trait Host: Send + Sync + 'static {
         Box::new(())
     }
 
+    /// Something to keep for as long as a connection holds much of a TLS handshake.
+    fn count_stall(&self, _connection: &Arc<Connection>) -> Box<dyn Send> {
+        Box::new(())
+    }
+
     /// Whether a connection keeps its place at the limit while a request that may be a write lies unread in it.
     fn spares_unread(&self) -> bool {
         false

@@ -24,6 +24,7 @@ use super::proxies::{
     Opening, {self},
 };
 use super::socket::{Latest, Lent, Socket, hang_up};
+use crate::budget::pool::UNCOUNTED_BYTES;
 use crate::encoder::door::{Door, Listener, Port};
 use crate::encoder::merge::Receipt;
 use crate::encoder::newcomers::{Newcomer, Newcomers};
@@ -232,7 +233,15 @@ async fn serve_connection(
         Some(https) => {
             // Boxed, so that a plain connection's future does not include a TLS session.
             let secured = Box::pin(async {
-                let handshake = timeout(limits.header_timeout, https.acceptor().accept(socket));
+                let (mut handshake, mut counted) = (https.acceptor().accept(socket), None);
+                let handshake = poll_fn(|cx| {
+                    let polled = Pin::new(&mut handshake).poll(cx);
+                    if connection.backlog.read_bytes() > UNCOUNTED_BYTES as u64 {
+                        counted.get_or_insert_with(|| host.count_stall(connection));
+                    }
+                    polled
+                });
+                let handshake = timeout(limits.header_timeout, handshake);
                 let failed = |error: &io::Error| tracing::debug!(%error, "a TLS handshake failed");
                 handshake.await.ok()?.inspect_err(failed).ok().map(Box::new)
             });
