@@ -17,6 +17,8 @@ use tokio::sync::Notify;
 const MOST_EVENTS: usize = 20_000;
 
 struct Waiting {
+    /// The hash of its bucket and its key.
+    subject: u64,
     /// A follower that goes on from there reads this event first.
     before: Option<Bookmark>,
     record: Bytes,
@@ -46,9 +48,10 @@ impl Backlog {
     }
 
     pub fn add(&self, bucket_and_key: (&str, &str), before: Option<Bookmark>, record: Bytes) {
-        let lane = &self.lanes[self.hasher.hash_one(bucket_and_key) as usize % self.lanes.len()];
+        let subject = self.hasher.hash_one(bucket_and_key);
+        let lane = &self.lanes[subject as usize % self.lanes.len()];
         self.count.fetch_add(1, SeqCst);
-        lane.events.lock().push_back(Waiting { before, record });
+        lane.events.lock().push_back(Waiting { subject, before, record });
         lane.added.notify_one();
     }
 
@@ -70,10 +73,19 @@ impl Backlog {
         self.removed.notify_waiters();
     }
 
+    /// Lets the events of all other keys pass those of a lane's first.
+    pub fn defer(&self, lane: usize) {
+        let mut events = self.lanes[lane].events.lock();
+        let first = events.front().map(|it| it.subject);
+        events.make_contiguous().sort_by_key(|it| Some(it.subject) == first);
+    }
+
     /// The bookmark before the oldest event that is from the log.
     pub fn oldest(&self) -> Option<Bookmark> {
-        let firsts = self.lanes.iter().filter_map(|it| it.events.lock().front()?.before);
-        firsts.min_by_key(|it| it.position)
+        let position = |it: &Bookmark| it.position;
+        let oldest =
+            |lane: &Lane| lane.events.lock().iter().filter_map(|it| it.before).min_by_key(position);
+        self.lanes.iter().filter_map(oldest).min_by_key(position)
     }
 
     pub async fn room(&self) {

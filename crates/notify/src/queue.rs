@@ -285,7 +285,7 @@ impl Queue {
     }
 
     /// After a failure it posts one event, and then twice as many each time. So a receiver that cannot take a
-    /// whole batch still gets all, and an event that it always refuses is named.
+    /// whole batch still gets all, and an event that it always refuses is named, and holds up only its own key.
     async fn post(self: Arc<Queue>, lane: usize) {
         let Context { options, metrics, .. } = &*self.context;
         let Target { queue, webhook } = &self.target;
@@ -308,6 +308,9 @@ impl Queue {
                         &error.context(format!("posting {first} to {queue}, at {webhook}")),
                     );
                     sleep(delay).await;
+                    if records.len() == 1 {
+                        self.backlog.defer(lane);
+                    }
                     (most, delay) = (1, RETRY_DELAYS.1.min(2 * delay));
                 }
             }

@@ -1,13 +1,13 @@
 //! Which events a receiver gets, and what becomes of them when it or the command fails.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use rustix::process::Signal;
 use serde_json::json;
 use shardwright_client::{Condition, Versioning};
 
-use super::{ALL, HANG, NOTIFY, Receiver, rule, set_rules, start, until_delivered};
-use crate::harness::{BUCKET, Cluster, eventually, shardwright, succeeds};
+use super::{ALL, HANG, NOTIFY, REFUSED, Receiver, rule, set_rules, start, until_delivered};
+use crate::harness::{BUCKET, Cluster, Process, eventually, expect_failure, shardwright, succeeds};
 
 #[tokio::test]
 async fn a_write_is_announced_by_the_rules_and_the_versioning_of_its_own_moment_however_late() {
@@ -132,4 +132,75 @@ async fn a_trim_under_it_stops_it_until_it_is_told_to_list() {
     client.put(BUCKET, "3.ts", "").await.unwrap();
     until_delivered(&cluster, "jobs").await;
     assert_eq!(receiver.sorted(), [1, 1, 2, 3].map(|it| format!("ObjectCreated:Put {it}.ts")));
+}
+
+#[tokio::test]
+async fn an_event_that_is_always_refused_holds_up_only_its_own_key() {
+    let cluster = Cluster::new(1).await;
+    let (client, receiver) = (cluster.client(), Receiver::new().await);
+    set_rules(&cluster, BUCKET, &rule("jobs", ALL, "*")).await;
+    client.put(BUCKET, REFUSED, "").await.unwrap();
+    for _ in 0..20 {
+        client.put(BUCKET, "other", "").await.unwrap();
+    }
+    client.delete(BUCKET, "other").await.unwrap();
+    let arguments = receiver.target("jobs") + " --connections 1";
+    let mut notify = start(&cluster, &arguments);
+    receiver.until_has(&cluster, "ObjectRemoved:Delete other").await;
+    assert!(receiver.events().len() == 21 && receiver.events().is_sorted());
+
+    // It is not forgotten.
+    assert!(notify.stop(Signal::TERM).await.success());
+    std::fs::remove_file(cluster.site.path("notify.log")).unwrap();
+    let _notify = start(&cluster, &arguments);
+    NOTIFY.says(&cluster, &format!("posting {BUCKET}/{REFUSED}")).await;
+}
+
+#[tokio::test]
+async fn a_delete_whose_line_has_been_trimmed_is_announced_by_a_listing() {
+    let cluster = Cluster::new(1).await;
+    let (client, receiver) = (cluster.client(), Receiver::new().await);
+    set_rules(&cluster, BUCKET, &rule("jobs", ALL, "*.ts")).await;
+    client.put(BUCKET, "1.ts", "").await.unwrap();
+    let arguments = receiver.target("jobs") + " --from-listing";
+    let mut notify = start(&cluster, &arguments);
+    until_delivered(&cluster, "jobs").await;
+    assert!(notify.stop(Signal::TERM).await.success());
+    client.delete(BUCKET, "1.ts").await.unwrap();
+    client.put(BUCKET, "2.ts", "").await.unwrap();
+    client.trim(u64::MAX >> 1).await.unwrap();
+    let _notify = start(&cluster, &arguments);
+    receiver.until_has(&cluster, "ObjectCreated:Put 2.ts").await;
+    until_delivered(&cluster, "jobs").await;
+    let found = receiver.sorted().into_iter().find(|it| it == "ObjectRemoved:Delete 1.ts");
+    let verdict = found.map(drop).context("the delete is missed");
+    expect_failure("listing-announces-no-delete", "the delete is missed", verdict);
+}
+
+#[tokio::test]
+async fn a_key_for_one_bucket_gets_no_events_that_another_bucket_sends_to_its_queue() {
+    let cluster = Cluster::new(1).await;
+    let (client, receiver) = (cluster.client(), Receiver::new().await);
+    client.create_bucket("other").await.unwrap();
+    for bucket in ["other", BUCKET] {
+        set_rules(&cluster, bucket, &rule("jobs", ALL, "*.ts")).await;
+        client.put(bucket, &format!("{bucket}.ts"), "").await.unwrap();
+    }
+    let mut create = shardwright(&format!("key create --right write --bucket {BUCKET} --cluster"));
+    let key = succeeds(create.arg(cluster.site.dir())).await;
+    let arguments = format!(
+        "notify {} --state {BUCKET}/state --endpoints {}",
+        receiver.target("jobs"),
+        cluster.endpoint(0)
+    );
+    let mut notify = shardwright(&arguments);
+    notify.envs(key.lines().filter_map(|it| it.trim_start_matches("export ").split_once('=')));
+    let _notify = Process::logged(&mut notify, &cluster.site.path("notify.log"));
+    receiver.until_has(&cluster, "ObjectCreated:Put").await;
+    client.delete(BUCKET, &format!("{BUCKET}.ts")).await.unwrap();
+    receiver.until_has(&cluster, "ObjectRemoved:Delete").await;
+    assert_eq!(
+        receiver.sorted(),
+        ["ObjectCreated:Put", "ObjectRemoved:Delete"].map(|it| format!("{it} {BUCKET}.ts"))
+    );
 }

@@ -20,6 +20,8 @@ const NOTIFY: Following = Following("notify");
 const ALL: &str = "ObjectCreated:* ObjectRemoved:* LifecycleExpiration:*";
 /// In place of a status: the receiver never answers.
 const HANG: u16 = 0;
+/// No receiver takes a request with this key.
+const REFUSED: &str = "always-refused";
 
 fn start(cluster: &Cluster, arguments: &str) -> Process {
     NOTIFY.start(cluster, &format!("{arguments} --state {BUCKET}/state --metrics 127.0.0.1:0"))
@@ -103,7 +105,8 @@ impl Receiver {
             while self.status.load(SeqCst) == HANG {
                 tokio::time::sleep(std::time::Duration::from_millis(20)).await;
             }
-            let status = self.status.load(SeqCst);
+            let is_refused = String::from_utf8_lossy(&body).contains(REFUSED);
+            let status = if is_refused { 400 } else { self.status.load(SeqCst) };
             if status / 100 == 2 {
                 let body: Value = serde_json::from_slice(&body).unwrap();
                 let records = body["Records"].as_array().unwrap().iter();

@@ -1,0 +1,11 @@
+# One refused event held up other keys' events
+
+A model, as a tester, had a receiver refuse one event for good. 1,623 of 25,000 others never came.
+
+Keys share 16 lanes, and a lane repeated its first event until that was accepted.
+
+When an event is refused by itself, all of its key's now go to the back of their lane. The state stays before that event, so a restart repeats all since, and the lag goes on rising. That is the cost, with a failed request each time that its turn comes.
+
+The same tester read that any bucket's administrator can send events to any queue. That is as documented, and `notify` gets only those of the buckets that its key may read.
+
+The tests are `an_event_that_is_always_refused_holds_up_only_its_own_key` and `a_key_for_one_bucket_gets_no_events_that_another_bucket_sends_to_its_queue`.
