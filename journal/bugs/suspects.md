@@ -229,10 +229,9 @@ None of these has a test that is expected to fail. [The searches](../runs/search
 | slow links | At 50 Mbit/s, 4 of 10 old values that were read at once got 503, and none with `f2a1a64e`. At 25 to 100 Mbit/s, small puts with 1.5 kB of metadata take two or three times as long as they did. At 100 Mbit/s, boto3 runs out of retries on an old value of 96 MiB, with either build. Below 25 Mbit/s no probe of the link ends. |
 | fronts | An idle PUT holds up a later upload of its key for 59.5 s. A run with 1,500 writers over HTTPS hung with either build, perhaps in the tester's own program. By reading, a download is resumed only once, and two fronts with one host name share a playlist's series. |
 | forms | The holder of a presigned PUT can test a guess of the value with `If-Match`. |
-| followers | The memory of `record` grows with a playlist's bytes. With Shaka's subtitles from a file, joined periods started far ahead of the clock, which was not traced. |
+| followers | With Shaka's subtitles from a file, joined periods started far ahead of the clock, which was not traced. |
 | mirrors | A fill misses deletes that the log has trimmed. With a key that cannot write, it only warns that the store may hide keys. A mirror whose state is lost takes each copy for its bucket's own, and so does its first run on an earlier release's state. |
 | backups | An unfinished `restore --only` stops all backups. With an earlier release's head in a copied backup, keys that are newer than the head are conflicts, which `--overwrite` revokes. A revocation after the newest head is undone by a restore and `key confirm --all`. |
-| notifications | After a trim, `--from-listing` announces no delete. One refused event held up 1,623 of 25,000 others. By reading, any bucket's admin can send events to any queue. |
 | bills | A bucket's next owner goes on from its series, and a stop loses the counts since the last scrape. |
 | drives | With a flipped bit in each of three servers' records, and late mounts over old copies, no value could be read once the real drives were mounted. The shares were still on the hidden copies. |
 | operators | Any two who ask `may-stop` before the first of them stops a server both get a yes. |

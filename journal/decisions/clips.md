@@ -24,7 +24,7 @@ A restart from 0 overwrites names, and a clip of those would play other frames u
 
 A listing would give `clip` 1,000 ETags at once. But `seg1000` and `seg1001` may have a week's other segments between them, so it sends one HEAD for each file, 64 at a time for each rendition.
 
-A playlist can overtake its last segment, whose key may still hold the last run's. So that one is left out while it [may be of another run](../bugs/live-video/clip-guesses.md#a-file-of-another-run), for up to 10 s. After that it counts as missing.
+A playlist can overtake its last segment, whose key may still hold the last run's. So that one is left out while it [may be of another run](fold.md), for up to 10 s. After that it counts as missing.
 
 ### A hole or a restart
 

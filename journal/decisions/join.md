@@ -85,7 +85,7 @@ A separate test of the manual's promises found six more, each of which now has a
 So it seems to wait for the servers, although those had cores to spare. Which stage of their writes was slow has not been measured. Two other benchmarks ran on the machine's other 19 cores.
 
 [Four earlier runs](../../benchmarks/results/join.jsonl) had three busy cores. A fifth, of 1,000 channels of 4 kB on three servers, overloaded those: encoders were late enough to be taken for dead, and the benchmark then stopped. It now counts such channels.
-The servers' work nearly doubles although the bytes grow by half, since each segment also brings five reads: two playlists, the new segment, the last one, and the copy's source. The two HEADs could come from the log's lines. That is untried.
+The servers' work nearly doubles although the bytes grow by half, since each segment also brings five reads: two playlists, the new segment, the last one, and the copy's source. The two HEADs have since come from [the log's lines](fold.md).
 
 In one run of `examples/low-latency/run` with `join`, both players stayed 1.1 s behind, and neither stalled when their encoder or the leader was killed. Without it hls.js had stalled for 0.65 s.
 

@@ -50,24 +50,14 @@ pub struct Inbox {
     pub bell: Notify,
     /// Rung for each write to an input.
     pub written: Notify,
-    /// Those that are newer than what has been read, by their inputs.
-    pub writes: Mutex<Vec<(usize, Position)>>,
     /// The versions that were read while the task was busy.
     pub backlog: Mutex<Vec<(usize, Fetched)>>,
 }
 
 impl Inbox {
-    pub fn hear_of(&self, input: usize, position: Position) {
-        self.writes.lock().push((input, position));
+    pub fn hear_of(&self, input: usize) {
         self.news.lock().inputs.insert(input);
         self.written.notify_one();
-    }
-
-    /// Notes that a version has been read. Returns whether it is known to be the first since the last that was.
-    pub fn pass(&self, input: usize, position: Position) -> bool {
-        let mut writes = self.writes.lock();
-        let passed = writes.extract_if(.., |it| it.0 == input && it.1 <= position);
-        Vec::from_iter(passed) == [(input, position)]
     }
 }
 

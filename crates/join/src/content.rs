@@ -64,6 +64,16 @@ pub fn is_noted_as(name: &str, in_note: &str) -> bool {
     in_note == name || in_note == shortened(name)
 }
 
+/// Why a rendition has to wait: it names this file, which is in a directory above its own.
+#[derive(Debug)]
+pub struct Unnamed(String);
+
+impl std::fmt::Display for Unnamed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "a multivariant playlist that names it, beside {:?} or above", self.0)
+    }
+}
+
 /// A version that is ready to be checked and written.
 pub struct Draft {
     pub text: String,
@@ -97,11 +107,12 @@ impl Content {
             );
             return Ok(Content::Manifest(manifest));
         }
-        let stray = OnceCell::new();
+        let (stray, above) = (OnceCell::new(), OnceCell::new());
         let playlist = Playlist::parse(text, &|uri| {
             let file = input.resolve(name, uri)?;
             if !file.starts_with(bounds) {
-                stray.get_or_init(|| file.clone());
+                let is_above = name.starts_with(directory_of(&file));
+                (if is_above { &above } else { &stray }).get_or_init(|| file.clone());
             }
             Ok(file)
         })?;
@@ -116,6 +127,9 @@ impl Content {
             bail!(
                 "{file:?} is outside its directory, and that of any multivariant playlist above it that names it"
             );
+        }
+        if let (Playlist::Media(_), Some(file)) = (&playlist, above.into_inner()) {
+            bail!(Unnamed(file));
         }
         Ok(playlist.into())
     }

@@ -2,7 +2,9 @@
 
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_client::{Condition, Info, Position, Span};
+use shardwright_client::{Condition, Span};
+use shardwright_follower::Put;
+use shardwright_playlist::media::File;
 use shardwright_playlist::tables;
 
 use crate::context::Context;
@@ -18,8 +20,13 @@ pub struct Source {
     pub input: usize,
     pub name: String,
     pub range: Option<(u64, u64)>,
-    pub position: Position,
-    pub info: Info,
+    pub put: Put,
+}
+
+impl Source {
+    pub fn of(input: usize, file: &File, put: Put) -> Source {
+        Source { input, name: file.name.clone(), range: file.range, put }
+    }
 }
 
 impl Step<'_> {
@@ -30,29 +37,14 @@ impl Step<'_> {
         name: &str,
         range: Option<(u64, u64)>,
     ) -> Result<Option<Source>> {
-        let directory = &self.options.inputs[input];
-        let found = self
-            .shared
-            .context
-            .quick
-            .head_with_metadata(&directory.bucket, &directory.key(name))
-            .await;
-        let found = found.with_context(|| format!("looking for {directory}{name}"))?;
-        let is_whole =
-            |info: &Info| range.is_none_or(|(offset, length)| offset + length <= info.size);
-        Ok(found.map(|it| it.0).filter(is_whole).map(|info| Source {
-            input,
-            name: name.into(),
-            range,
-            position: info.position.unwrap_or_default(),
-            info,
-        }))
+        let found = self.readers[input].find(name).await?.filter(|it| it.has(range));
+        Ok(found.map(|put| Source { input, name: name.into(), range, put }))
     }
 
     /// The same, if it was stored before the input's playlist. A later one may be of the encoder's next run.
     pub async fn locate_listed(&self, input: usize, name: &str) -> Result<Option<Source>> {
         let listed_at = self.input(input).map(|it| it.version.position);
-        Ok(self.locate(input, name, None).await?.filter(|it| Some(it.position) < listed_at))
+        Ok(self.locate(input, name, None).await?.filter(|it| Some(it.put.position) < listed_at))
     }
 
     /// Of an input's files, finds the last run that was stored after the floor, and returns where it begins.
@@ -72,7 +64,7 @@ impl Step<'_> {
         let mut first = None;
         while let Some((index, source)) = found.try_next().await? {
             match source {
-                Some(source) if source.position > self.memory.floor => first = Some(index),
+                Some(source) if source.put.position > self.memory.floor => first = Some(index),
                 None if first.is_none() && count - index < MOST_UNSTORED => {}
                 _ => break,
             }
@@ -80,21 +72,18 @@ impl Step<'_> {
         Ok(first)
     }
 
-    /// Whether a segment is the one that its playlist meant. One that is newer than the playlist has either come
-    /// late, or is from a restarted encoder, which has then replaced the playlist too, or first its init segment.
+    /// Whether a segment is the one that its manifest meant, though it may be newer.
     pub async fn is_as_listed(&self, source: &Source, init: Option<&str>) -> Result<bool> {
         let Some(Input { version, .. }) = self.input(source.input) else { return Ok(false) };
-        if source.position < version.position {
-            return Ok(true);
-        }
-        if let Some(init) = init
-            && let Some(init) = self.locate(source.input, init, None).await?
-            && (version.position..source.position).contains(&init.position)
-        {
-            return Ok(false);
-        }
-        let playlist = self.locate(source.input, self.name, None).await?;
-        Ok(playlist.is_some_and(|it| it.position == version.position))
+        Ok(source.put.position < version.position
+            || self.readers[source.input].may_be_late(&source.put, version.position, init).await?)
+    }
+
+    /// Whether a segment is older than its init segment, and may have been in a manifest before that came.
+    pub async fn is_from_before(&self, source: &Source, init: Option<&str>) -> Result<bool> {
+        let (reader, Some(init)) = (&self.readers[source.input], init) else { return Ok(false) };
+        let init = reader.find(init).await?.filter(|it| source.put.position < it.position);
+        Ok(init.is_some_and(|it| reader.may_part(&source.put, &it)))
     }
 
     /// Finds an init segment or a key. A restarted encoder writes those before its first playlist, so one that
@@ -111,8 +100,8 @@ impl Step<'_> {
         let Some(Input { version, content, .. }) = self.input(input) else { return Ok(None) };
         let found = self.locate(input, name, range).await?;
         Ok(found.filter(|source| {
-            let is_newer = source.position > version.position;
-            let is_doubtful = is_newer || is_restart && source.position < self.memory.floor;
+            let is_newer = source.put.position > version.position;
+            let is_doubtful = is_newer || is_restart && source.put.position < self.memory.floor;
             !is_doubtful
                 || (!is_newer || content.has_ended())
                     && self.has_waited(Wait::File, content.patience() / 2)
@@ -122,17 +111,17 @@ impl Step<'_> {
     /// What tells a source's bytes from others. A range's file may grow, so its ETag will not do.
     pub async fn fingerprint(&self, source: &Source) -> Result<String> {
         let range = self.read_range(source).await?;
-        Ok(range.map_or_else(|| source.info.etag.clone(), |it| digest(&it)))
+        Ok(range.map_or_else(|| source.put.etag.clone(), |it| digest(&it)))
     }
 
     async fn read_range(&self, source: &Source) -> Result<Option<Vec<u8>>> {
         let Some((first, length)) = source.range else { return Ok(None) };
-        let client = self.shared.context.client_for(source.info.size);
+        let client = self.shared.context.client_for(source.put.size);
         let input = &self.options.inputs[source.input];
         let reading = || format!("reading {input}{}", source.name);
         let span = Span::From { first, last: Some(first + length - 1) };
         let read = client.get_range(&input.bucket, &input.key(&source.name), span).await;
-        let read = read.with_context(reading)?.filter(|it| it.info.etag == source.info.etag);
+        let read = read.with_context(reading)?.filter(|it| it.info.etag == source.put.etag);
         Ok(Some(read.context("it has changed").with_context(reading)?.bytes.into()))
     }
 
@@ -143,18 +132,18 @@ impl Step<'_> {
             return self.put(to, bytes).await.map(|()| fingerprint);
         }
         let Context { options, metrics, .. } = &*self.shared.context;
-        let client = self.shared.context.client_for(source.info.size);
+        let client = self.shared.context.client_for(source.put.size);
         let (input, output) = (&options.inputs[source.input], &options.output);
         let key = input.key(&source.name);
         let copying = || format!("copying {input}{}", source.name);
         self.made.push(to.into());
-        let from = (&*input.bucket, &*key, &*source.info.etag);
+        let from = (&*input.bucket, &*key, &*source.put.etag);
         client
             .copy_to_new_key(from, (&output.bucket, &output.key(to)))
             .await
             .with_context(copying)?;
-        metrics.copied_bytes.inc_by(source.info.size);
-        Ok(source.info.etag.clone())
+        metrics.copied_bytes.inc_by(source.put.size);
+        Ok(source.put.etag.clone())
     }
 
     /// The same, for an I-frame of MPEG-TS.

@@ -3,20 +3,19 @@
 //! After an outage, versions come faster than their segments can be copied. So they are also read while a step is
 //! under way, and an input keeps what has left its playlist before the output could take it.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use futures::future::{join_all, try_join_all};
 use shardwright_client::Position;
-use shardwright_follower::Document;
-use shardwright_playlist::media::{Media, Segment};
+use shardwright_follower::{Change, Document, Reader};
 use shardwright_playlist::place::{Directory, variant_of};
-use tracing::error;
+use tracing::{error, info};
 
 use crate::board::Inbox;
-use crate::content::Content;
+use crate::content::{Content, Unnamed};
 use crate::context::Context;
 use crate::step::{Input, Memory, Shared, Unlisted};
 
@@ -25,6 +24,7 @@ const MOST_BACKLOG_BYTES: usize = 8 << 20;
 
 pub struct Inputs {
     pub all: Vec<Option<Input>>,
+    pub readers: Vec<Reader>,
     /// Those that have to be read.
     pub unread: BTreeSet<usize>,
     /// Why each one's file was last refused, so that it is said once.
@@ -114,8 +114,12 @@ pub async fn keep_up(context: &Context, name: &str, inbox: &Inbox) -> ! {
 }
 
 impl Inputs {
-    pub fn new(count: usize) -> Inputs {
+    pub fn new(shared: &Shared, name: &str) -> Inputs {
+        let (inputs, count) = (&shared.context.options.inputs, shared.ledgers.len());
+        let readers =
+            shared.ledgers.iter().zip(inputs).map(|it| Reader::new(it.0, &it.1.prefix, name));
         Inputs {
+            readers: readers.collect(),
             all: (0..count).map(|_| None).collect(),
             unread: BTreeSet::new(),
             complaints: vec![None; count],
@@ -137,9 +141,13 @@ impl Inputs {
             self.unread.extend(0..self.all.len());
         }
         let reads = Vec::from_iter(self.unread.iter().map(|&it| fetch(&shared.context, name, it)));
+        let heard = Vec::from_iter(shared.ledgers.iter().map(|it| it.position()));
         let found = try_join_all(reads).await?;
+        for (index, newest) in found.iter().filter_map(|it| Some((it.0, it.1.as_ref()?))) {
+            self.readers[index].catch_up(&newest.document).await;
+        }
         self.unread.clear();
-        let was_read = self.bounds.replace(bounds.clone()).is_some();
+        self.bounds = Some(bounds.clone());
         let backlog = take(&mut *inbox.backlog.lock());
         let newest_s = found.iter().filter_map(|it| Some(it.1.as_ref()?.document.modified_s)).max();
         let mut moved = Vec::new();
@@ -148,7 +156,7 @@ impl Inputs {
             let Some(newest) = newest else {
                 (self.all[index], self.complaints[index]) = (None, None);
                 memory.in_step.remove(&index);
-                inbox.writes.lock().retain(|it| it.0 != index);
+                self.readers[index].note_absence(heard[index]);
                 continue;
             };
             let before = self.all[index].as_ref().map(|it| (it.version.position, it.live_until));
@@ -156,22 +164,31 @@ impl Inputs {
             let earlier = backlog.iter().filter(|it| it.0 == index).map(|it| &it.1);
             for fetched in earlier.filter(|it| unseen.contains(&it.position())).chain([&newest]) {
                 let version = &fetched.document;
-                let is_next = inbox.pass(index, version.version.position) && was_read;
                 match fetched.content(directory, name, &bounds) {
                     Ok(content) => {
                         self.complaints[index] = None;
+                        let change = match &content {
+                            Content::Media(media) => self.readers[index].apply(version, media),
+                            _ => Change::Continues,
+                        };
+                        if change == Change::IsStale && self.all[index].is_some() {
+                            continue;
+                        }
                         // At a start, one that was written long before another has been silent since.
                         let age_s = newest_s.map_or(0, |it| it - version.modified_s - 1).max(0);
                         let age = Duration::from_secs(age_s as u64);
                         let mut input = self.judge(index, content, version, age, shared, memory);
-                        self.inherit(index, &mut input, is_next, reading.taken, memory);
+                        self.inherit(index, &mut input, change, reading.taken, memory);
                         self.all[index] = Some(input);
                     }
                     Err(why) => {
-                        let why = format!("{why:#}");
-                        metrics.refused_playlists.inc();
-                        if self.complaints[index].replace(why.clone()) != Some(why.clone()) {
-                            error!("{directory}{name} cannot be used: {why}");
+                        // ffmpeg writes its multivariant playlist last.
+                        let (is_early, why) = (why.is::<Unnamed>(), format!("{why:#}"));
+                        metrics.refused_playlists.inc_by(u64::from(!is_early));
+                        match self.complaints[index].replace(why.clone()) != Some(why.clone()) {
+                            true if is_early => info!("{directory}{name} waits for {why}"),
+                            true => error!("{directory}{name} cannot be used: {why}"),
+                            false => {}
                         }
                     }
                 }
@@ -222,7 +239,7 @@ impl Inputs {
         &mut self,
         index: usize,
         next: &mut Input,
-        is_next: bool,
+        change: Change,
         taken: Option<Taken>,
         memory: &mut Memory,
     ) {
@@ -237,7 +254,8 @@ impl Inputs {
             manifest.keep_untaken(last, output);
         }
         let Content::Media(media) = &mut next.content else { return };
-        next.begins_its_run = is_next && (media.first <= 1 || media.segments.len() == 1);
+        next.begins_its_run = matches!(change, Change::Restarts | Change::FollowsDelete)
+            && (media.first <= 1 || media.segments.len() == 1);
         let Some(Input {
             content: Content::Media(mut old),
             mut unlisted,
@@ -252,7 +270,10 @@ impl Inputs {
         if media.end() < old.end() {
             memory.in_step.remove(&index);
         }
-        if !overlaps(&old, media) {
+        if change != Change::Continues
+            || media.segments.is_empty()
+            || old.segment(media.first).is_none()
+        {
             next.begins_its_run &= own.is_none_or(|it| it.sequence + 1 >= old.end());
             return;
         }
@@ -263,11 +284,10 @@ impl Inputs {
             Some(own) => old.first + at as u64 >= own.sequence,
             None => taken.is_some() && listed_at > memory.floor,
         };
-        let overwritten = count_overwritten(&old.segments[..gone], &media.segments);
         let mut total = 0;
         let kept = unlisted.iter().enumerate().rev().take_while(|(at, it)| {
             total += it.bytes;
-            total <= MOST_BACKLOG_BYTES && *at >= overwritten && is_needed(*at, it.listed_at)
+            total <= MOST_BACKLOG_BYTES && is_needed(*at, it.listed_at)
         });
         let dropped = gone - kept.count();
         media.segments[0].breaks = media.segments[0].breaks.max(old.segments[gone].breaks);
@@ -276,27 +296,4 @@ impl Inputs {
         next.unlisted = unlisted.split_off(dropped);
         next.begins_its_run = begins_its_run && dropped == 0;
     }
-}
-
-/// How many segments there are up to the last of `unlisted` whose bytes a later one has taken, as in a ring of names.
-fn count_overwritten(unlisted: &[Segment], listed: &[Segment]) -> usize {
-    let mut next_offsets = HashMap::new();
-    let mut is_overwritten = |segment: &Segment| {
-        let Some(whole) = segment.whole.as_ref().filter(|it| !it.is_gap) else { return false };
-        let (offset, length) = whole.file.range.unwrap_or((0, u64::MAX));
-        let next = next_offsets.insert(whole.file.name.clone(), offset);
-        next.is_some_and(|it| it < offset.saturating_add(length))
-    };
-    listed.iter().rev().for_each(|it| _ = is_overwritten(it));
-    unlisted.iter().rposition(is_overwritten).map_or(0, |it| it + 1)
-}
-
-/// Whether a version begins with a segment that the last one had.
-fn overlaps(last: &Media, next: &Media) -> bool {
-    last.segment(next.first).zip(next.segments.first()).is_some_and(|(old, new)| {
-        let file = |it: &Segment| Some(it.whole.as_ref()?.file.clone());
-        // Encoders round a date anew in each version, and use the names again when they restart.
-        let apart_ms = old.date_ms.zip(new.date_ms).map_or(0, |(old, new)| old.abs_diff(new));
-        file(old).is_none_or(|it| Some(it) == file(new)) && apart_ms as f64 <= 500.0 * new.seconds()
-    })
 }

@@ -62,7 +62,7 @@ pub struct Playlist {
 impl Playlist {
     pub fn new(shared: Arc<Shared>, name: String, inbox: Arc<Inbox>) -> Playlist {
         Playlist {
-            inputs: Inputs::new(shared.context.options.inputs.len()),
+            inputs: Inputs::new(&shared, &name),
             ended_at: None,
             renewal: None,
             output: Output::Unknown,
@@ -181,6 +181,7 @@ impl Playlist {
             options: &self.shared.context.options,
             name: &self.name,
             inputs: &self.inputs.all,
+            readers: &self.inputs.readers,
             memory: &mut self.memory,
             now,
             waits,

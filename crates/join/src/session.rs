@@ -7,8 +7,8 @@ use anyhow::Result;
 use futures::future::{select_all, try_join_all};
 use itertools::Itertools;
 use shardwright_client::{LogLine, LogOp, LogScope};
-use shardwright_follower::{Follower, Gap, Pages};
-use shardwright_playlist::place::is_playlist;
+use shardwright_follower::{Follower, Gap, Ledger, Pages};
+use shardwright_playlist::place::{Directory, is_playlist};
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
@@ -30,16 +30,25 @@ pub struct Session {
 
 impl Session {
     pub async fn begin(context: Arc<Context>) -> Result<Arc<Session>> {
-        let buckets = context.options.directories().map(|it| &it.bucket).unique();
+        let buckets = Vec::from_iter(context.options.directories().map(|it| &it.bucket).unique());
         let begin = |bucket: &String| {
             let within = context.options.directories().filter(|it| it.bucket == *bucket);
             let prefix = within.map(|it| &*it.prefix).reduce(common_start).map(String::from);
             let scope = LogScope { bucket: Some(bucket.clone()), prefix, ..LogScope::default() };
             Follower::begin(&context.quick, scope)
         };
-        let followers = try_join_all(buckets.map(begin)).await?;
+        let followers = try_join_all(buckets.iter().copied().map(begin)).await?;
+        let ledger = |input: &Directory| {
+            let at = buckets.iter().position(|&it| *it == input.bucket).expect("it is followed");
+            Arc::new(Ledger::following(
+                &context.quick,
+                input.clone(),
+                followers[at].bookmark().position,
+            ))
+        };
+        let ledgers = context.options.inputs.iter().map(ledger).collect();
         let old_places = Semaphore::new(OLD_AT_ONCE);
-        let shared = Shared { context, followers, board: Board::default(), old_places };
+        let shared = Shared { context, followers, ledgers, board: Board::default(), old_places };
         Ok(Arc::new(Session { shared: Arc::new(shared) }))
     }
 
@@ -101,7 +110,10 @@ impl Session {
             let name = key.strip_prefix(&directory.prefix).filter(|_| directory.bucket == *bucket);
             let Some(name) = name else { continue };
             match (index.checked_sub(1), playlist_of_copy(name)) {
-                (Some(input), _) => self.tell(name, starter, |it| it.hear_of(input, line.position)),
+                (Some(input), _) => {
+                    self.shared.ledgers[input].hear(line);
+                    self.tell(name, starter, |it| it.hear_of(input));
+                }
                 (None, None) => {
                     self.tell(name, starter, |it| it.news.lock().output = Some(line.position))
                 }

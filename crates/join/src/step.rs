@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use md5::{Digest, Md5};
 use shardwright_client::Position;
-use shardwright_follower::{Follower, Version};
+use shardwright_follower::{Follower, Ledger, Reader, Version};
 use shardwright_playlist::place::{COPIES_SUFFIX, is_playlist};
 use tokio::sync::Semaphore;
 use tracing::warn;
@@ -26,6 +26,8 @@ const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(10), Duration:
 pub struct Shared {
     pub context: Arc<Context>,
     pub followers: Vec<Follower>,
+    /// One for each input.
+    pub ledgers: Vec<Arc<Ledger>>,
     pub board: Board,
     /// For the playlists that only the listing has named. Those that are being written do not wait for them.
     pub old_places: Semaphore,
@@ -114,6 +116,7 @@ pub struct Step<'a> {
     pub options: &'a Options,
     pub name: &'a str,
     pub inputs: &'a [Option<Input>],
+    pub readers: &'a [Reader],
     pub memory: &'a mut Memory,
     pub now: Duration,
     /// The waits of the step before.

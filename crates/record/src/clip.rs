@@ -13,7 +13,7 @@ use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use shardwright_client::{Client, Config, LogScope};
 use shardwright_follower::{
-    Document, Follower, Names, Shown, Turn, Warnings, is_conflict, require_bucket,
+    Document, Follower, Ledger, Names, Reader, Shown, Turn, Warnings, is_conflict, require_bucket,
 };
 use shardwright_playlist::media::File;
 use shardwright_playlist::multivariant::Multivariant;
@@ -233,7 +233,11 @@ impl Clip {
             }));
         }
         let live = match self.read(source).await? {
-            Some((Playlist::Media(media), document)) => Some(Live::new(media, &document)),
+            Some((Playlist::Media(media), document)) => {
+                let within = Directory { bucket: source.bucket.clone(), prefix: String::new() };
+                let ledger = Arc::new(Ledger::still(&self.client, within));
+                Some(Live::new(media, &document, Reader::new(&ledger, "", &source.key).into()))
+            }
             Some(_) => return Err(refusal(format!("{source} is not a media playlist"))),
             None => None,
         };

@@ -41,29 +41,41 @@ async fn read(
     bucket: &str,
     key: &str,
     (offset, length): (u64, u64),
-    info: &Info,
+    etag: &str,
 ) -> Result<Vec<u8>> {
     let read = client
         .get_range(bucket, key, Span::From { first: offset, last: Some(offset + length - 1) })
         .await?;
-    Ok(read.filter(|it| it.info.etag == info.etag).context("it has just changed")?.bytes.into())
+    Ok(read.filter(|it| it.info.etag == etag).context("it has just changed")?.bytes.into())
+}
+
+/// What tells a file, or a range of one, from any other.
+pub async fn fingerprint(client: &Client, bucket: &str, file: &File, etag: &str) -> Result<String> {
+    let Some((offset, length)) = file.range else { return Ok(etag.into()) };
+    let sample = length.min(SAMPLE_BYTES);
+    Ok(digest(&read(client, bucket, &file.name, (offset + length - sample, sample), etag).await?))
+}
+
+/// Looks at each file once, and returns what was found.
+pub async fn look_at_all<T, Look: Future<Output = Result<Option<T>>>>(
+    files: Vec<File>,
+    look: impl Fn(File) -> Look,
+) -> Result<HashMap<File, T>> {
+    let files = Vec::from_iter(files.into_iter().unique());
+    let (lane, look) = (&LANES[usize::from(files.len() > FEW)], &look);
+    let in_lane = |file: File| async move {
+        let _place = lane.acquire().await?;
+        anyhow::Ok(look(file.clone()).await?.map(|it| (file, it)))
+    };
+    let all = stream::iter(files).map(in_lane).buffer_unordered(LOOKS_AT_ONCE);
+    Ok(all.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }
 
 async fn find(client: &Client, bucket: &str, file: &File) -> Result<Option<Found>> {
-    let Some((info, expiry_s)) = client.head_with_expiry(bucket, &file.name).await? else {
-        return Ok(None);
-    };
-    let fingerprint = match file.range {
-        None => info.etag.clone(),
-        Some((offset, length)) if offset + length > info.size => return Ok(None),
-        Some((offset, length)) => {
-            let sample = length.min(SAMPLE_BYTES);
-            digest(
-                &read(client, bucket, &file.name, (offset + length - sample, sample), &info)
-                    .await?,
-            )
-        }
-    };
+    let is_whole = |info: &Info| file.range.is_none_or(|it| it.0 + it.1 <= info.size);
+    let found = client.head_with_expiry(bucket, &file.name).await?;
+    let Some((info, expiry_s)) = found.filter(|it| is_whole(&it.0)) else { return Ok(None) };
+    let fingerprint = fingerprint(client, bucket, file, &info.etag).await?;
     Ok(Some(Found { info, fingerprint, expiry_s }))
 }
 
@@ -73,19 +85,11 @@ pub async fn find_all(
     bucket: &str,
     files: Vec<File>,
 ) -> Result<HashMap<File, Found>> {
-    let files = Vec::from_iter(files.into_iter().unique());
-    let lane = &LANES[usize::from(files.len() > FEW)];
-    let look = |file: File| async move {
-        let _place = lane.acquire().await?;
+    look_at_all(files, |file| async move {
         let found = find(client, bucket, &file).await;
-        anyhow::Ok(
-            found
-                .with_context(|| format!("looking for {bucket}/{}", file.name))?
-                .map(|it| (file, it)),
-        )
-    };
-    let all = stream::iter(files).map(look).buffer_unordered(LOOKS_AT_ONCE);
-    Ok(all.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+        found.with_context(|| format!("looking for {bucket}/{}", file.name))
+    })
+    .await
 }
 
 /// Copies what was found. The new key is named for those bytes, so one that exists already has them.
@@ -98,9 +102,9 @@ pub async fn copy(
     let copied = match file.range {
         None => client.copy_to_new_key((bucket, &file.name, &found.info.etag), to).await.map(drop),
         Some(range) => {
-            let mut bytes = read(client, bucket, &file.name, range, &found.info).await?;
+            let mut bytes = read(client, bucket, &file.name, range, &found.info.etag).await?;
             if let Some(start) = tables::range_for(range).filter(|_| needs_tables) {
-                let start = read(client, bucket, &file.name, start, &found.info).await?;
+                let start = read(client, bucket, &file.name, start, &found.info.etag).await?;
                 bytes = [tables::within(&start), &bytes].concat();
             }
             client.put_if(to.0, to.1, bytes, Condition::Absent).await.map(drop)

@@ -1,24 +1,23 @@
 //! A playlist as its encoder last wrote it, and what that adds to its record.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use anyhow::{Context, Result, ensure};
 use shardwright_client::{Client, Position};
-use shardwright_follower::Document;
+use shardwright_follower::{Change, Document, Meant, Put, Reader};
 use shardwright_playlist::media::{FOLLOWS_UNSEEN, File, Media, Segment, with_iv};
 use shardwright_playlist::place::{Directory, variant_of};
 use shardwright_playlist::tag::Tag;
 use shardwright_playlist::{Playlist, dates};
 
 use crate::entry::{Entry, Moment, Source, TAG};
-use crate::runs::Listing;
+use crate::files::{fingerprint, look_at_all};
 
-/// A playlist may overtake its last segment, and its record. For this long, those are waited for.
+/// A playlist may overtake its last segments, and its record. For this long, those are waited for.
 const OVERTAKING_MS: i64 = 10_000;
-/// Some encoders give dates in whole seconds.
-const DATE_SLACK_MS: i64 = 1000;
 /// Within one run, each date is the last one's end, but for this.
 const ROUNDING_MS: i64 = 2;
-/// So many segments may overtake one, and it is still known to be of their run.
-const MOST_ANCHORS: usize = 32;
 /// What says how to read segments, and so holds for any part of a playlist.
 const KEPT_TAGS: [&str; 3] = ["-X-VERSION", "-X-INDEPENDENT-SEGMENTS", "-X-I-FRAMES-ONLY"];
 
@@ -61,8 +60,10 @@ pub fn parse(
 
 pub struct Live {
     pub media: Media,
-    position: Position,
+    pub position: Position,
     pub modified_ms: i64,
+    pub change: Change,
+    reader: Arc<Reader>,
 }
 
 /// The entries that a playlist adds.
@@ -74,10 +75,12 @@ pub struct Added {
 }
 
 impl Live {
-    pub fn new(mut media: Media, document: &Document) -> Live {
+    /// The reader must have caught up with the document.
+    pub fn new(mut media: Media, document: &Document, reader: Arc<Reader>) -> Live {
         media.header.retain(|it| KEPT_TAGS.contains(&&*it.name));
         media.date_backwards();
-        Live { media, position: document.version.position, modified_ms: 1000 * document.modified_s }
+        let (position, change) = (document.version.position, reader.apply(document, &media));
+        Live { media, position, modified_ms: 1000 * document.modified_s, change, reader }
     }
 
     fn moments(&self) -> impl Iterator<Item = (Moment, &Segment)> {
@@ -110,7 +113,7 @@ impl Live {
         let mut new = Vec::from_iter(all[last_known.map_or(0, |it| it + 1)..].iter().map(entry));
         if let Some(first) = new.first_mut().filter(|_| last_known.is_none()) {
             let Moment { sequence, start_ms, .. } = first.moment;
-            // A restart may take the very next number, but it is dated by the clock, and first lists one segment.
+            // A restart may take the very next number and date. If its first version was missed, `describe` finds that.
             let goes_on = |last: &Moment| {
                 last.sequence + 1 == sequence
                     && (start_ms - last.end_ms).abs() <= ROUNDING_MS
@@ -125,7 +128,8 @@ impl Live {
         new
     }
 
-    /// Gives the first of those their fingerprints. They follow the `known` entries.
+    /// Gives the first of those their fingerprints. They follow the `known` entries, of which those with no list of
+    /// fingerprints have been checked and published.
     pub async fn describe(
         &self,
         client: &Client,
@@ -133,47 +137,115 @@ impl Live {
         known: &[Entry],
         mut entries: Vec<Entry>,
     ) -> Result<Added> {
-        let all = Vec::from_iter(self.moments());
-        let (Some(edge), Some(last)) = (all.last(), entries.last()) else {
-            return Ok(Added::default());
-        };
-        let may_wait = !self.media.has_ended && self.is_fresh();
-        let awaits_last = may_wait && last.moment.is(edge.0);
-        let wholes = all.iter().filter_map(|it| it.1.whole.as_ref());
-        let files = wholes.filter(|it| !it.is_gap).map(|it| &it.file).collect();
-        let listing = Listing { client, source, position: self.position, files };
-
-        // One known segment is enough while they come in order.
-        let (mut found, mut is_anchored) = listing.vouch(known, 1, &mut entries).await?;
-        let settled = &entries[..entries.len() - usize::from(awaits_last)];
-        let is_in_doubt = |it: &Entry| it.fingerprints.first() == Some(&None);
-        if !known.is_empty() && (!is_anchored || settled.iter().any(is_in_doubt)) {
-            (found, is_anchored) = listing.vouch(known, MOST_ANCHORS, &mut entries).await?;
+        let Some(first) = entries.first_mut() else { return Ok(Added::default()) };
+        if self.reader.is_adrift() {
+            self.connect(client, source, known, first).await?;
         }
+        // At a start this may read the log, which has the others too. The rest are quicker to find side by side.
+        self.puts_of(source, first).await?;
+        let files = entries.iter().flat_map(|it| it.files(source)).map(|it| File::whole(it.name));
+        let find = |file: File| async move { self.reader.find(&file.name).await };
+        look_at_all(files.collect(), find).await?;
 
-        // A run's first segment has no other to be compared with, but its playlist follows it at once.
-        if let ([only], [_], false) =
-            (&mut entries[..], &all[..], is_anchored || self.media.has_ended)
-            && let Some(stored) = found.get(&only.whole().file).filter(|_| !only.whole().is_gap)
-            && self.modified_ms - 1000 * stored.info.modified_s.unwrap_or_default()
-                > 2 * only.moment.half_ms() + DATE_SLACK_MS
-        {
-            only.fingerprints[0] = None;
+        let (count, mut meant, mut stored) = (entries.len(), Vec::new(), HashMap::new());
+        for entry in &entries {
+            let puts = self.puts_of(source, entry).await?;
+            if self.awaits(entry, &puts) {
+                break;
+            }
+            let files = entry.files(source).into_iter().zip(puts.into_iter().map(Meant::stored));
+            let files = Vec::from_iter(files.map(|(file, put)| Some((file, put?))));
+            meant.push(Vec::from_iter(files.iter().map(|it| it.as_ref().map(|it| it.0.clone()))));
+            stored.extend(files.into_iter().flatten());
         }
-
-        // A file of ranges that has grown since is vouched for by the next version.
-        let has_grown = |file: &File| {
-            let position = found.get(file).and_then(|it| it.info.position);
-            file.range.is_some() && position > Some(self.position)
+        let stored: &HashMap<File, Put> = &stored;
+        let read = |file: File| async move {
+            fingerprint(client, &source.bucket, &file, &stored[&file].etag).await.map(Some)
         };
-        let count = entries.len();
-        if may_wait
-            && let Some(at) = entries.iter().position(|it| it.files(source).iter().any(has_grown))
-        {
-            entries.truncate(at);
-        } else if awaits_last {
-            entries.pop_if(|it| it.fingerprints.contains(&None));
+        let fingerprints = look_at_all(stored.keys().cloned().collect(), read).await?;
+        entries.truncate(meant.len());
+        for (entry, files) in entries.iter_mut().zip(meant) {
+            entry.fingerprints =
+                files.into_iter().map(|it| fingerprints.get(&it?).cloned()).collect();
         }
         Ok(Added { is_waiting: entries.len() < count, entries })
+    }
+
+    /// Tells the fold where the known entries have left off, and has it say whether `first` goes on from there.
+    async fn connect(
+        &self,
+        client: &Client,
+        source: &Source,
+        known: &[Entry],
+        first: &mut Entry,
+    ) -> Result<()> {
+        let Some(last) = known.last() else { return Ok(()) };
+        let is_listed = self.lists(last.moment);
+        if !is_listed && last.segment.map != first.segment.map {
+            first.segment.breaks = first.segment.breaks.max(1);
+        }
+        let is_sound = |it: &&Entry| !it.whole().is_gap && it.fingerprints.first() != Some(&None);
+        let Some(anchor) = known.iter().rfind(is_sound) else { return Ok(()) };
+        let file = &anchor.whole().file;
+        let found = self.reader.find(&file.name).await?;
+        let Some(put) = found.filter(|it| it.has(file.range) && it.position < self.position) else {
+            return Ok(());
+        };
+        if let Some(Some(recorded)) = anchor.fingerprints.first()
+            && *recorded != fingerprint(client, &source.bucket, file, &put.etag).await?
+        {
+            return Ok(());
+        }
+        if self.lists(anchor.moment) {
+            self.reader.vouch(put.position);
+            if last.map_without_fingerprint().is_some() {
+                self.reader.disown(put.position - 1);
+            }
+        } else if !is_listed && first.moment.sequence <= last.moment.sequence {
+            self.reader.disown(put.position - u64::from(file.range.is_some()));
+        } else if !is_listed && first.segment.breaks == 0 {
+            first.segment.breaks = self.reader.has_begun_since(put.position).await?.into();
+        }
+        Ok(())
+    }
+
+    /// What the key of each of an entry's files holds.
+    async fn puts_of(&self, source: &Source, entry: &Entry) -> Result<Vec<Meant>> {
+        let mut all = Vec::new();
+        for (at, file) in entry.files(source).into_iter().enumerate() {
+            all.push(if source.is_copy(&file) {
+                self.reader.find(&file.name).await?.map_or(Meant::Awaited, Meant::Stored)
+            } else if at == 0 && !entry.whole().is_gap {
+                match self.reader.meant(&self.media, entry.moment.sequence, None).await? {
+                    Meant::Stored(put) if !self.reader.has_proof_of(&put) => Meant::Lost,
+                    meant => meant,
+                }
+            } else {
+                let is_map = entry.segment.map.as_ref().is_some_and(|it| it.file == file);
+                match self.reader.lasting(&file).await? {
+                    // Runs may well share a key.
+                    Meant::Older(put) if !is_map => Meant::Stored(put),
+                    meant => meant,
+                }
+            });
+        }
+        Ok(all)
+    }
+
+    /// Whether to leave an entry out for now. Those after it wait too, so it must be far from leaving the playlist.
+    fn awaits(&self, entry: &Entry, puts: &[Meant]) -> bool {
+        let later = (self.media.end() - 1 - entry.moment.sequence) as usize;
+        let edge_ms = self.media.segments.last().and_then(Segment::end_ms).unwrap_or_default();
+        let is_recent =
+            2 * later < self.media.segments.len() && edge_ms - entry.moment.end_ms < OVERTAKING_MS;
+        let is_whole = |at: usize| at == 0 && !entry.whole().is_gap;
+        let may_come = |(at, meant): (usize, &Meant)| match meant {
+            Meant::Stored(_) | Meant::Lost => false,
+            // A file of ranges that has grown is vouched for by the next version.
+            Meant::Newer(_) if entry.whole().file.range.is_some() => true,
+            _ if is_whole(at) => is_recent,
+            _ => later == 0,
+        };
+        !self.media.has_ended && self.is_fresh() && puts.iter().enumerate().any(may_come)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! It is a series of *pages*, each a small playlist whose dates only rise. A page's key has its number and its first
 //! date, so one listing finds any time. Only the last page grows, and the others are only ever deleted.
+//! A number is left out where the dates go back, since the next page's date then says nothing of that one's end.
 
 use anyhow::{Context, Result};
 use shardwright_client::Client;
@@ -61,6 +62,8 @@ pub struct Page {
     pub head: Media,
     pub entries: Vec<Entry>,
     pub version: Option<Version>,
+    /// The size of that version.
+    pub bytes: usize,
 }
 
 impl Page {
@@ -72,6 +75,7 @@ impl Page {
             head,
             entries: Vec::new(),
             version: None,
+            bytes: 0,
         }
     }
 
@@ -85,7 +89,8 @@ impl Page {
         let parse = || {
             let mut head = Media::parse(document.text()?, &|uri| source.resolve(uri))?;
             let entries = head.segments.drain(..).map(Entry::from_stored).collect::<Result<_>>()?;
-            anyhow::Ok(Page { name, head, entries, version: Some(document.version.clone()) })
+            let (version, bytes) = (Some(document.version.clone()), document.text()?.len());
+            anyhow::Ok(Page { name, head, entries, version, bytes })
         };
         parse().map(Some).map_err(|why| {
             refusal(format!("{}/{key} is damaged, so delete it: {why:#}", source.bucket))
@@ -93,8 +98,16 @@ impl Page {
     }
 
     pub fn has_room_for(&self, entry: &Entry) -> bool {
-        self.entries.len() < MOST_ENTRIES
-            && self.entries.last().is_none_or(|it| it.moment.start_ms <= entry.moment.start_ms)
+        self.entries.len() < MOST_ENTRIES && self.is_before(entry)
+    }
+
+    /// The number of the page that follows it, and begins with this entry.
+    pub fn next_number(&self, first: &Entry) -> u64 {
+        self.name.number.saturating_add(if self.is_before(first) { 1 } else { 2 })
+    }
+
+    fn is_before(&self, entry: &Entry) -> bool {
+        self.entries.last().is_none_or(|it| it.moment.start_ms <= entry.moment.start_ms)
     }
 
     /// Stores it, unless somebody else has since it was read.
@@ -103,6 +116,7 @@ impl Page {
         segments[0].period = segments[0].breaks;
         let media = Media { segments, ..self.head.clone() };
         let text = media.display(|it| relative_uri(&source.key, it)).to_string();
+        self.bytes = text.len();
         let key = (&*source.bucket, &*self.name.key(source));
         let written = Document::replace(client, key, self.version.as_ref(), text.into(), &()).await;
         self.version = Some(written.with_context(|| format!("writing the record of {source}"))?);

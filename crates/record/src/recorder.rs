@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use prometheus::IntCounter;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
-use shardwright_client::{Client, Config, LogLine, LogOp, LogScope, Position};
+use shardwright_client::{Client, Config, LogLine, LogScope, Position};
 use shardwright_follower::{
-    Follower, Gap, Names, Pages, QUICK_TIMEOUT, Shown, Turn, Warnings, is_conflict, require_bucket,
+    Follower, Gap, Ledger, Names, Pages, QUICK_TIMEOUT, Shown, Turn, Warnings, is_conflict,
+    require_bucket,
 };
 use shardwright_playlist::place::Directory;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -30,9 +31,13 @@ use crate::track::{Context, Outcome, Track};
 const NAMES: Names = Names("record");
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));
 const READERS_AT_ONCE: usize = 256;
+/// A playlist takes many times its size while it is worked on, so longer ones than the first share the second.
+const LONG_BYTES: (u64, u64) = (128 << 10, 16 << 20);
 const SWEEPERS_AT_ONCE: usize = 8;
 /// Of the playlists that only the listing has named. Those that are being written do not wait for them.
 const OLD_AT_ONCE: usize = 32;
+
+type Starter = UnboundedSender<(Track, Arc<Notify>)>;
 
 /// One copy of the command `record`, at work or standing by.
 pub struct Recorder {
@@ -45,6 +50,7 @@ pub struct Recorder {
 struct Session {
     context: Arc<Context>,
     follower: Follower,
+    ledger: Arc<Ledger>,
     inboxes: Mutex<HashMap<String, Inbox>>,
     /// Until the listing has ended, a playlist may have had versions that nobody has heard of.
     is_listing: AtomicBool,
@@ -54,11 +60,10 @@ struct Session {
 #[derive(Clone, Default)]
 struct Inbox {
     bell: Arc<Notify>,
-    /// How many versions its task has yet to read. A listing counts as several.
-    versions: u32,
-    /// The position of the last.
+    /// The position of the playlist's last line, if one has come, and its size.
     position: Position,
-    /// The first of those was written after this.
+    size: u64,
+    /// The first version that its task has yet to deal with was written after this.
     written_after: Option<Instant>,
     /// Its task has not yet read what was there before the session.
     is_from_listing: bool,
@@ -73,6 +78,7 @@ impl Recorder {
             directory,
             warnings: Warnings::default(),
             readers: Semaphore::new(READERS_AT_ONCE),
+            long_playlists: Semaphore::new(LONG_BYTES.1 as usize),
             sweepers: Semaphore::new(SWEEPERS_AT_ONCE),
             failures: NAMES.counter("failures_total", "Attempts at a playlist that failed."),
             segments: NAMES.counter("segments_total", "Segments that have been recorded."),
@@ -113,13 +119,13 @@ impl Recorder {
         info!("recording {directory}");
         let session = async || {
             let (bucket, prefix) = (Some(directory.bucket.clone()), Some(directory.prefix.clone()));
+            let scope = LogScope { bucket, prefix, ..LogScope::default() };
+            let follower = Follower::begin(client, scope).await?;
             let session = Arc::new(Session {
                 context: self.context.clone(),
-                follower: Follower::begin(
-                    client,
-                    LogScope { bucket, prefix, ..LogScope::default() },
-                )
-                .await?,
+                ledger: Ledger::following(client, directory.clone(), follower.bookmark().position)
+                    .into(),
+                follower,
                 inboxes: Mutex::default(),
                 is_listing: true.into(),
                 old_places: Semaphore::new(OLD_AT_ONCE),
@@ -154,18 +160,17 @@ impl Session {
     }
 
     async fn run(self: Arc<Session>) -> Result<Gap> {
-        let (starter, mut keys) = unbounded_channel();
+        let (starter, mut tracks) = unbounded_channel();
         let hear = |line: &LogLine| {
-            // A delete hides nothing.
-            let versions =
-                if self.is_listing.load(SeqCst) { 2 } else { u32::from(line.op != LogOp::Delete) };
-            line.key.iter().for_each(|key| self.tell(key, (versions, line.position), &starter));
+            self.ledger.hear(line);
+            let version = (line.position, line.size.unwrap_or_default());
+            line.key.iter().for_each(|key| self.tell(key, version, &starter));
         };
         let supervise = async {
             let mut tasks = JoinSet::new();
             loop {
                 tokio::select! {
-                    Some((key, bell)) = keys.recv() => drop(tasks.spawn(self.clone().keep(key, bell))),
+                    Some((track, bell)) = tracks.recv() => drop(tasks.spawn(self.clone().keep(track, bell))),
                     Some(ended) = tasks.join_next() => ended.expect("a playlist's task has panicked"),
                 }
             }
@@ -178,7 +183,7 @@ impl Session {
     }
 
     /// The records are listed too, since those of deleted playlists must be swept.
-    async fn list(&self, starter: &UnboundedSender<(String, Arc<Notify>)>) -> Result<()> {
+    async fn list(&self, starter: &Starter) -> Result<()> {
         let Context { client, directory, .. } = &*self.context;
         for prefix in [directory.prefix.clone(), format!("{ROOT}{}", directory.prefix)] {
             let (mut pages, mut last) =
@@ -187,7 +192,7 @@ impl Session {
                 for object in &objects {
                     let key = PageName::parse(&object.key).map_or(&*object.key, |it| it.0);
                     if key != last && !self.inboxes.lock().contains_key(key) {
-                        self.tell(key, (2, 0), starter);
+                        self.tell(key, (0, object.size), starter);
                         last = key.into();
                     }
                 }
@@ -197,12 +202,7 @@ impl Session {
         Ok(())
     }
 
-    fn tell(
-        &self,
-        key: &str,
-        (versions, position): (u32, Position),
-        starter: &UnboundedSender<(String, Arc<Notify>)>,
-    ) {
+    fn tell(&self, key: &str, (position, size): (Position, u64), starter: &Starter) {
         if key.ends_with(".m3u8")
             && key.starts_with(&self.context.directory.prefix)
             && !key.starts_with(ROOT)
@@ -211,19 +211,22 @@ impl Session {
             let inbox = inboxes.entry(key.into()).or_insert_with(|| {
                 let inbox =
                     Inbox { is_from_listing: self.is_listing.load(SeqCst), ..Inbox::default() };
-                starter.send((key.into(), inbox.bell.clone())).expect("the receiver lasts as long");
+                let absent_at = position.checked_sub(1).filter(|_| !inbox.is_from_listing);
+                let track = Track::new(self.context.clone(), &self.ledger, key.into(), absent_at);
+                assert!(
+                    starter.send((track, inbox.bell.clone())).is_ok(),
+                    "the receiver lasts as long"
+                );
                 inbox
             });
-            inbox.versions = inbox.versions.saturating_add(versions);
             inbox.written_after.get_or_insert_with(|| self.complete_as_of());
-            inbox.position = inbox.position.max(position);
+            (inbox.position, inbox.size) = (inbox.position, inbox.size).max((position, size));
             inbox.bell.notify_one();
         }
     }
 
     /// One playlist's task. It ends once there is neither a record nor anything to record.
-    async fn keep(self: Arc<Session>, key: String, bell: Arc<Notify>) {
-        let track = Track::new(self.context.clone(), key);
+    async fn keep(self: Arc<Session>, track: Track, bell: Arc<Notify>) {
         let (source, sweep_bell) = (track.source.clone(), track.sweep_bell.clone());
         tokio::select! {
             () = self.record(track, &bell) => {}
@@ -242,26 +245,29 @@ impl Session {
                     given = self.old_places.acquire() => place = Some(given),
                 }
             }
-            let (began_at, Inbox { versions, position, .. }) =
+            let (began_at, Inbox { position, size, .. }) =
                 (self.complete_as_of(), self.inboxes.lock()[&key].clone());
-            let outcome = track.step(versions, position).await;
-            drop(place);
+            let mut room = None;
+            if size > LONG_BYTES.0 {
+                let bytes = size.min(LONG_BYTES.1 / 2) as u32;
+                room = Some(self.context.long_playlists.acquire_many(bytes).await);
+            }
+            let outcome = track.step(position > 0).await;
+            drop((place, room));
             let pause = match outcome {
                 Ok(outcome) => {
                     let mut inboxes = self.inboxes.lock();
                     let inbox = inboxes.get_mut(&key).expect("only this task removes it");
                     inbox.is_from_listing = false;
-                    // A version whose last segment is awaited has not been dealt with.
-                    if outcome != Outcome::Waiting {
-                        inbox.versions -= versions;
-                    }
+                    let has_news = inbox.position > position;
                     inbox.written_after = inbox
                         .written_after
-                        .filter(|_| outcome == Outcome::Waiting)
-                        .or((inbox.versions > 0 || inbox.position > position).then_some(began_at));
+                        .filter(|_| matches!(outcome, Outcome::Waiting | Outcome::Behind))
+                        .or(has_news.then_some(began_at));
                     match outcome {
-                        Outcome::Empty if inbox.versions == 0 => return drop(inboxes.remove(&key)),
+                        Outcome::Empty if !has_news => return drop(inboxes.remove(&key)),
                         Outcome::Waiting => delay,
+                        Outcome::Behind => Duration::ZERO,
                         _ => Duration::MAX,
                     }
                 }

@@ -58,8 +58,10 @@ pub struct Selection {
 fn pages_for(names: &[PageName], from_ms: i64, to_ms: i64) -> Vec<usize> {
     let start = |index: usize| names.get(index).map(|it| it.start_ms);
     let has_some = |index: usize| {
-        let own = names[index].start_ms;
-        own < to_ms && start(index + 1).is_none_or(|next| next > from_ms || next <= own)
+        let PageName { number, start_ms } = names[index];
+        let goes_back = |next: &PageName| next.start_ms <= start_ms || next.number > number + 1;
+        start_ms < to_ms
+            && names.get(index + 1).is_none_or(|it| it.start_ms > from_ms || goes_back(it))
     };
     (0..names.len())
         .filter(|&it| {

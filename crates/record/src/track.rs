@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use prometheus::IntCounter;
 use shardwright_client::{Client, Position};
-use shardwright_follower::{Document, Warnings};
+use shardwright_follower::{Change, Document, Ledger, Reader, Warnings};
 use shardwright_playlist::Playlist;
 use shardwright_playlist::place::Directory;
 use shardwright_playlist::ranges::{Ranges, Span};
@@ -14,10 +14,15 @@ use shardwright_playlist::tag::Tag;
 use tokio::sync::{Notify, Semaphore};
 use tracing::{error, warn};
 
-use crate::entry::{Entry, Source};
+use crate::entry::{Entry, Moment, Source};
 use crate::live::{self, Added, Live};
 use crate::pages::{Page, PageName};
 use crate::rendition::Note;
+
+/// A longer backlog is recorded in several steps.
+const MOST_ENTRIES_AT_ONCE: usize = 4096;
+/// A larger page is read again for each step.
+const MOST_KEPT_BYTES: usize = 128 << 10;
 
 /// What all tracks share.
 pub struct Context {
@@ -26,6 +31,8 @@ pub struct Context {
     pub warnings: Warnings,
     /// Each has a place here while it reads its playlist and its record.
     pub readers: Semaphore,
+    /// A place for each byte of the long playlists that are being worked on.
+    pub long_playlists: Semaphore,
     pub sweepers: Semaphore,
     pub segments: IntCounter,
     pub refused_playlists: IntCounter,
@@ -36,14 +43,17 @@ pub struct Context {
 pub struct Track {
     context: Arc<Context>,
     pub source: Source,
+    reader: Arc<Reader>,
     /// It is `None` while it has to be read.
     tail: Option<Tail>,
     /// Why the playlist was last refused, so that it is said once.
     complaint: Option<String>,
     /// Some version has gone unread or unused since the playlist last listed the end of the record.
     has_missed: bool,
-    /// The last version that was read.
-    read_at: Option<Position>,
+    /// Some of the last version that was read is not in the record.
+    is_behind: bool,
+    /// The record's last page, when that was last known.
+    last_page: Option<PageName>,
     /// Rung when there may be a page to delete.
     pub sweep_bell: Arc<Notify>,
 }
@@ -52,83 +62,104 @@ pub struct Track {
 #[derive(Default)]
 struct Tail {
     page: Option<Page>,
-    /// Those of that page, and of the one before.
-    entries: Vec<Entry>,
+    /// The segments of the page before that.
+    before: Vec<Moment>,
 }
 
 /// How a step has left a track.
 #[derive(PartialEq)]
 pub enum Outcome {
     UpToDate,
-    /// For a segment that is listed, or for a line of the log.
+    /// For a segment that is listed.
     Waiting,
+    /// There is more for another step.
+    Behind,
     /// It has no record, and nothing to record.
     Empty,
 }
 
 impl Track {
-    pub fn new(context: Arc<Context>, key: String) -> Track {
-        let source = Source { bucket: context.directory.bucket.clone(), key };
+    /// With `absent_at`, it is known to have had nothing to record at that position.
+    pub fn new(
+        context: Arc<Context>,
+        ledger: &Arc<Ledger>,
+        key: String,
+        absent_at: Option<Position>,
+    ) -> Track {
+        let reader = Reader::new(ledger, "", &key);
+        absent_at.iter().for_each(|&it| reader.note_absence(it));
         Track {
+            source: Source { bucket: context.directory.bucket.clone(), key },
             context,
-            source,
+            reader: reader.into(),
             tail: None,
             complaint: None,
             has_missed: false,
-            read_at: None,
+            is_behind: false,
+            last_page: None,
             sweep_bell: Arc::default(),
         }
     }
 
-    /// The log has had so many `versions` of the playlist since the last step, and its last line is at `heard_at`.
-    pub async fn step(&mut self, versions: u32, heard_at: Position) -> Result<Outcome> {
+    /// It keeps the record's end in memory only if the playlist `is_written` to.
+    pub async fn step(&mut self, is_written: bool) -> Result<Outcome> {
         let (context, source) = (self.context.clone(), self.source.clone());
         let place = context.readers.acquire().await?;
         let document = Document::read(&context.client, &source.bucket, &source.key).await;
         let document = document.with_context(|| format!("reading {source}"))?;
-        let position = document.as_ref().map(|it| it.version.position);
-        if versions == 0 && position > Some(heard_at) && position != self.read_at {
-            // Its line is about to come, and says whether it is the next.
-            return Ok(Outcome::Waiting);
-        }
         let variant = live::read_variant(&context.client, &source).await?;
-        let live = document.as_ref().and_then(|it| self.usable(it, variant.as_ref()));
-        self.has_missed |= match position {
-            Some(position) => live.is_none() || versions > 1 || position != heard_at,
-            None => versions > 0,
-        };
-        self.read_at = position;
         // Without a playlist, even the last page may have been swept.
-        let known = self.tail.take().filter(|_| document.is_some());
-        let last_page = known.as_ref().and_then(|it| Some(it.page.as_ref()?.name));
-        let mut tail = match known {
+        let mut tail = match self.tail.take().filter(|_| document.is_some()) {
             Some(tail) => tail,
             None => self.read_tail().await?,
         };
         drop(place);
-        let mut is_waiting = false;
-        if let Some(live) = &live {
-            let known = Vec::from_iter(tail.entries.iter().map(|it| it.moment));
-            let new = live.after(&known, !self.has_missed);
-            let Added { entries, is_waiting: waits } =
-                live.describe(&context.client, &source, &tail.entries, new).await?;
-            self.append(&mut tail, live, entries).await?;
-            is_waiting = waits;
-            self.has_missed &= !tail.entries.last().is_some_and(|it| live.lists(it.moment));
+        let mut live = None;
+        if let Some(document) = &document {
+            self.reader.catch_up(document).await;
+            live = self.usable(document, variant.as_ref());
         }
-        if tail.page.as_ref().is_some_and(|it| Some(it.name) != last_page) {
+        let mut outcome = Outcome::UpToDate;
+        if let Some(live) = &live {
+            outcome = self.record(&mut tail, live).await?;
+        }
+        let last_page = tail.page.as_ref().map(|it| it.name);
+        if last_page.is_some() && (last_page != self.last_page || document.is_none()) {
             self.sweep_bell.notify_one();
         }
-        let is_empty = tail.page.is_none()
+        self.last_page = last_page;
+        let is_small = tail.page.as_ref().is_none_or(|it| it.bytes <= MOST_KEPT_BYTES);
+        let is_running = is_written && live.as_ref().is_some_and(|it| !it.media.has_ended);
+        self.tail = (is_small && is_running).then_some(tail);
+        let is_empty = last_page.is_none()
             && live.is_none()
             && (document.is_none() || self.complaint.is_none());
-        self.tail = Some(tail);
-        Ok(if is_waiting {
-            Outcome::Waiting
-        } else if is_empty {
-            Outcome::Empty
-        } else {
-            Outcome::UpToDate
+        Ok(if is_empty { Outcome::Empty } else { outcome })
+    }
+
+    async fn record(&mut self, tail: &mut Tail, live: &Live) -> Result<Outcome> {
+        let is_new_run = !matches!(live.change, Change::Continues | Change::IsStale);
+        self.has_missed |= self.reader.take_missed() || is_new_run && self.is_behind;
+        if live.change == Change::IsStale || live.media.segments.is_empty() {
+            return Ok(Outcome::UpToDate);
+        }
+        self.is_behind = true;
+        let entries = tail.page.as_ref().map_or(&[][..], |it| &it.entries);
+        let known =
+            Vec::from_iter(tail.before.iter().copied().chain(entries.iter().map(|it| it.moment)));
+        let mut new = live.after(&known, !self.has_missed);
+        let has_more = new.len() > MOST_ENTRIES_AT_ONCE;
+        new.truncate(MOST_ENTRIES_AT_ONCE);
+        let Added { entries, is_waiting } =
+            live.describe(&self.context.client, &self.source, entries, new).await?;
+        self.append(tail, live, entries).await?;
+        let last = tail.page.as_ref().and_then(|it| it.entries.last());
+        self.has_missed &= !last.is_some_and(|it| live.lists(it.moment));
+        self.is_behind = is_waiting || has_more;
+        Ok(match (is_waiting, has_more) {
+            (true, _) => Outcome::Waiting,
+            (false, true) => Outcome::Behind,
+            (false, false) => Outcome::UpToDate,
         })
     }
 
@@ -146,7 +177,7 @@ impl Track {
         }
         self.complaint = complaint;
         if let Ok(Playlist::Media(media)) = parsed {
-            Some(Live::new(media, document))
+            Some(Live::new(media, document, self.reader.clone()))
         } else {
             None
         }
@@ -158,8 +189,7 @@ impl Track {
         for &name in &names[names.len().saturating_sub(2)..] {
             let page = Page::read(&self.context.client, &self.source, name).await?;
             let page = page.context("a page of its record has just been deleted")?;
-            tail.entries.extend(page.entries.iter().cloned());
-            tail.page = Some(page);
+            tail.before = moments(tail.page.replace(page));
         }
         Ok(tail)
     }
@@ -181,22 +211,26 @@ impl Track {
             let mut page = match tail.page.take() {
                 Some(page) if page.has_room_for(first) => page,
                 last => {
-                    tail.entries = last.iter().flat_map(|it| &it.entries).cloned().collect();
-                    Page::new(last.map_or(0, |it| it.name.number + 1), first, &live.media)
+                    let number = last.as_ref().map_or(0, |it| it.next_number(first));
+                    tail.before = moments(last);
+                    Page::new(number, first, &live.media)
                 }
             };
             let count = page.entries.len();
             while let Some(entry) = entries.next_if(|it| page.has_room_for(it)) {
-                tail.entries.push(entry.clone());
                 page.entries.push(entry);
             }
-            add_ranges(&mut page, tail.entries[0].moment.start_ms, &spans);
+            add_ranges(&mut page, tail.before.first().map_or(i64::MAX, |it| it.start_ms), &spans);
             page.write(client, &self.source).await?;
             segments.inc_by((page.entries.len() - count) as u64);
             tail.page = Some(page);
         }
         Ok(())
     }
+}
+
+fn moments(page: Option<Page>) -> Vec<Moment> {
+    page.iter().flat_map(|it| &it.entries).map(|it| it.moment).collect()
 }
 
 /// Gives a page the date ranges that reach into it, wherever they stand in the playlist. One may be stated late, so

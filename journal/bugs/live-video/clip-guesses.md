@@ -8,11 +8,11 @@
 | A clip silently lacked 16 of its 28 s. | A run that began at 0 or 1 was taken to mean that nothing had been missed. That says nothing of the last run's end. | A jump is a hole unless `record` has used every version since the last recorded segment. |
 | A clip played the next run's bytes. | A file with no fingerprint matched anything, and one that was newer than its playlist got a fingerprint. | Neither passes. [More rules](#a-file-of-another-run) followed. |
 
-**Cost.** No clip crosses a pause that `record` has not watched, even if nothing was missed. A segment that comes after the next one is listed is lost to clips.
+**Cost.** No clip crosses a pause that `record` has not watched, even if nothing was missed.
 
 ## A file of another run
 
-If an encoder uses its names again, a fingerprint could be of the wrong run from the start. Nothing stored says which run a file is of, but the order of the writes nearly always does (`record/src/runs.rs`). A file gets no fingerprint unless it passes these rules.
+If an encoder uses its names again, a fingerprint could be of the wrong run from the start. Nothing stored says which run a file is of, but the order of the writes nearly always does. These were `record`'s rules, until [the fold](../../decisions/fold.md) replaced them.
 
 | the file | the rule |
 |---|---|
@@ -29,7 +29,12 @@ The wider pardon has a price. If a run that nobody recorded dies with a segment 
 
 **Cost.** A file that was stored before its run began, such as an advertisement, can count as missing. A run's start and a late segment each cost a read of the log.
 
-**Still open.** A run writes segment 0 and a playlist. The next run's upload of segment 0 fails, and it writes segment 1 and a playlist that lists both. The log is then just that of one sound run, and the first playlist's bytes are gone.
-So if `record` did not read that playlist, the only safe answer is to refuse whatever it has not watched from the first byte, which includes every stream's first segment. The same goes for an init segment whose name is used again while the numbers go on. Live viewers were given the same wrong file.
+## A run that nobody watched
 
-**Tests.** `tests/cluster/record/doubts.rs` and `runs.rs`. The latter's last is the expected failure.
+A run writes segment 0 and a playlist. The next run's upload of segment 0 fails, and it writes segment 1 and a playlist that lists both. We had thought the log to be just that of one sound run.
+But it has the first playlist's size and MD5. Until a playlist slides, each version is the beginning of the next, so one that is as long as that beginning, with other bytes, is another run's. That case is now refused.
+
+**Still open.** If every upload of the next run fails until its playlist has slid, or the last run's final segment was never listed and its successor's upload fails, no earlier version can be rebuilt. It takes names that are used again, and a `record` that did not see the restart. Live viewers were given the same wrong file.
+The only safe answer is to refuse whatever has not been watched from the first byte, which is every clip without `record`. Comparing a put's time with its date fails at an outage, and with a wrong clock.
+
+**Tests.** `tests/cluster/record/doubts.rs` and `runs.rs`. The expected failure is `nor_is_it_if_all_uploads_of_the_next_run_have_failed_until_its_playlist_slid`.

@@ -6,6 +6,6 @@
 
 **Cause.** A restore skips to the time in microseconds. A recovery adds up to 2 × 10^12, which puts its history 23 days ahead of that.
 
-**What was weighed.** A quicker unit would pass 2^53, beyond which JSON's readers round. From level 14 a recovery could skip to the time too, but the mirror tells generations by dividing positions.
+**What was weighed.** A quicker unit would pass 2^53, beyond which JSON's readers round. From level 14 a recovery could skip to the time too, but the mirror tells generations by dividing positions. And a recovery would then rest on a clock for never using a lost position again, which is the greater promise.
 
 **Test.** `a_cluster_with_prepared_buckets_skips_too_and_so_does_one_that_follows_a_recovered_one`, an expected failure.

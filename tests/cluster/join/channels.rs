@@ -2,17 +2,15 @@
 
 use std::process::Command;
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use rustix::process::Signal;
 
 use super::viewer::Viewer;
 use super::{
-    END, Encoder, TIMELESS, between, command, listing, log, master, put, put_segments, says, start,
-    text, until_acted_on, until_has,
+    END, Encoder, TIMELESS, between, command, listing, log, master, metric, put, put_segments,
+    says, start, text, until_acted_on, until_has,
 };
-use crate::harness::{
-    BUCKET, Cluster, Process, backup, eventually, expect_failure, last_release, succeeds,
-};
+use crate::harness::{BUCKET, Cluster, Process, backup, eventually, last_release, succeeds};
 
 fn key_at(url: &str) -> String {
     format!("#EXT-X-KEY:METHOD=AES-128,URI=\"{url}\"\n")
@@ -141,7 +139,8 @@ async fn a_channel_cannot_change_another_or_have_its_files_published() {
     // A multivariant playlist makes all of its directory one channel.
     put(&cluster, "a/news/low/index.m3u8", listing(TIMELESS, 0..1, "").replace("0.ts", "../0.ts"))
         .await;
-    says(&cluster, "low/index.m3u8 cannot be used").await;
+    says(&cluster, "low/index.m3u8 waits for a multivariant playlist that names it").await;
+    assert!(text(&cluster.client(), "out/news/low/index.m3u8").await.is_err());
     put(&cluster, "a/news/master.m3u8", master(&["low/index"])).await;
     until_has(&cluster, "out/news/low/index.m3u8", "#EXTINF").await;
 }
@@ -226,9 +225,8 @@ async fn a_rendition_whose_key_is_beside_a_later_multivariant_playlist_causes_no
     until_acted_on(&cluster).await;
     put(&cluster, "a/master.m3u8", master(&["low/index"])).await;
     until_has(&cluster, "out/low/index.m3u8", "copies/0-").await;
-    let said = log(&cluster);
-    let verdict = if said.contains("cannot be used") { Err(anyhow!(said)) } else { Ok(()) };
-    expect_failure("join-blames-an-early-rendition", "is outside its directory", verdict);
+    assert!(!log(&cluster).contains("ERROR"), "{}", log(&cluster));
+    assert_eq!(metric(&cluster, "refused_playlists_total").await.unwrap(), 0.0);
 }
 
 #[tokio::test]

@@ -226,3 +226,19 @@ async fn small_manifests_with_long_timelines_take_little_memory() {
     let most_kb: u64 = between(&status, "VmHWM:", "kB")[0].trim().parse().unwrap();
     assert!(most_kb < 250_000, "it has taken {most_kb} kB");
 }
+
+#[tokio::test]
+async fn a_segment_whose_upload_has_failed_is_not_taken_from_the_run_before() {
+    let cluster = Cluster::new(1).await;
+    publish(&cluster, ("a", "a1"), &running_since(0), 1..=3).await;
+    let _join = start(&cluster, "--metrics 127.0.0.1:0");
+    until_has(&cluster, "out/stream.mpd", "r=\"2\"").await;
+    publish(&cluster, ("a", "a2"), &running_since(30), 1..=1).await;
+    let joined = until_has(&cluster, "out/stream.mpd", "start=\"PT1800.000S\"").await;
+    publish(&cluster, ("a", "a2"), &running_since(30), 3..=3).await;
+    until_acted_on(&cluster).await;
+    let copy = format!("out/{}v-02.m4s", between(&joined, "\"copies\">", "<")[1]);
+    assert_eq!(text(&cluster.client(), &copy).await.ok(), None);
+    publish(&cluster, ("a", "a2"), &running_since(30), 2..=3).await;
+    until_has(&cluster, &copy, "a2:2;").await;
+}

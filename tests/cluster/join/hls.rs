@@ -171,6 +171,27 @@ async fn a_playlist_that_overtakes_its_segment_publishes_neither_nothing_nor_the
 }
 
 #[tokio::test]
+async fn a_segment_whose_upload_has_failed_is_not_taken_from_the_run_before() {
+    let cluster = Cluster::new(1).await;
+    let (mut a, _, mut viewer) = pair(&cluster, TIMELESS);
+    let _join = start(&cluster, "--metrics 127.0.0.1:0");
+    viewer.until_shown(&cluster, &a.add(3).await).await;
+    a.restart();
+    viewer.until_shown(&cluster, &a.add(1).await).await;
+    a.count += 1;
+    let last = a.add(1).await;
+    until_acted_on(&cluster).await;
+    cluster.client().put(BUCKET, "a/index-1.m4s", "a2:1;").await.unwrap();
+    a.add(1).await;
+    viewer.until_shown(&cluster, &last).await;
+    assert!(
+        viewer.shown().starts_with("[a1]a1:0;a1:1;a1:2;|[a2]a2:0;a2:1;a2:2;"),
+        "{}",
+        viewer.shown()
+    );
+}
+
+#[tokio::test]
 async fn a_restart_whose_playlist_overtakes_its_init_segment_does_not_get_the_last_runs() {
     let cluster = Cluster::new(1).await;
     let client = cluster.client();

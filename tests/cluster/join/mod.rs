@@ -8,6 +8,7 @@ mod hls;
 mod locked;
 mod outages;
 mod refusals;
+mod seeded;
 mod tracks;
 mod viewer;
 

@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use rustix::process::Signal;
 
+use super::viewer::Viewer;
 use super::{
     JOIN, TIMELESS, between, dated, listing, log, metric, put, put_segments, says, start, time,
     until_has,
@@ -128,4 +129,23 @@ async fn what_was_listed_while_no_join_ran_is_reported_and_no_clip_crosses_it() 
     assert!(said.contains("has segments missing between its segments 2 and 3"), "{said}");
     succeeds(&mut clip(5)).await;
     says(&cluster, "index.m3u8 lacks segments before its segment 3").await;
+}
+
+#[tokio::test]
+async fn a_backlog_whose_segments_all_pass_its_playlists_is_published_across_a_restart() {
+    let cluster = Cluster::new(1).await;
+    let _join = start(&cluster, "--window 1d");
+    put_segments(&cluster, "a", 0..4).await;
+    put(&cluster, "a/index.m3u8", listing(TIMELESS, 2..4, &dated(2 * TIMELESS))).await;
+    let mut viewer = Viewer::new(&cluster, "index");
+    viewer.until_shown(&cluster, "a:3;").await;
+    put_segments(&cluster, "a", 4..6).await;
+    for number in 0..2 {
+        put(&cluster, &format!("a/{number}.ts"), format!("again:{number};")).await;
+    }
+    for (numbers, from, last) in [(3..6, 3, "a:5;"), (0..1, 6, "again:0;"), (0..2, 6, "again:1;")] {
+        put(&cluster, "a/index.m3u8", listing(TIMELESS, numbers, &dated(from * TIMELESS))).await;
+        viewer.until_shown(&cluster, last).await;
+    }
+    assert_eq!(viewer.shown(), "a:2;a:3;a:4;a:5;|again:0;again:1;");
 }

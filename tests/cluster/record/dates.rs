@@ -2,13 +2,15 @@
 
 use std::ops::Range;
 
+use rustix::process::Signal;
+
 use super::{
     CLIP, Encoder, assert_empty, clip, shown, span, start, text, time, until_recorded, until_shown,
 };
 use crate::harness::{BUCKET, Cluster, fails, succeeds};
 
 /// Writes segments of 2 s, and a playlist of just those, between `top` and `bottom`. Each holds its number.
-async fn list(cluster: &Cluster, numbers: Range<u64>, date: &str, (top, bottom): (&str, &str)) {
+async fn write(cluster: &Cluster, numbers: Range<u64>, date: &str, (top, bottom): (&str, &str)) {
     let encoder = Encoder::new(cluster, 0);
     let mut text = format!(
         "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n{top}#EXT-X-PROGRAM-DATE-TIME:{date}\n",
@@ -21,6 +23,10 @@ async fn list(cluster: &Cluster, numbers: Range<u64>, date: &str, (top, bottom):
         text += &format!("#EXTINF:2,\n{number}.ts\n");
     }
     encoder.put("index.m3u8", text + bottom).await;
+}
+
+async fn list(cluster: &Cluster, numbers: Range<u64>, date: &str, around: (&str, &str)) {
+    write(cluster, numbers, date, around).await;
     until_recorded(cluster).await;
 }
 
@@ -44,6 +50,36 @@ async fn a_quick_restart_that_takes_the_next_number_is_a_discontinuity() {
     list(&cluster, 2..3, &time(4), ("", "")).await;
     list(&cluster, 3..5, &time(6).replace('Z', ".300Z"), ("", "")).await;
     assert_eq!(cut(&cluster, 0, 10).await.0, "0;1;|2;|3;4;.");
+}
+
+#[tokio::test]
+async fn so_it_is_if_its_first_version_was_missed_but_a_missed_window_of_one_run_is_not() {
+    for (missed, expected) in [(2..3, "0;1;|2;3;."), (1..3, "0;1;2;3;.")] {
+        let cluster = Cluster::new(1).await;
+        let mut record = start(&cluster);
+        list(&cluster, 0..2, &time(0), ("", "")).await;
+        assert!(record.stop(Signal::TERM).await.success());
+        std::fs::remove_file(cluster.site.path("record.log")).unwrap();
+        write(&cluster, missed.clone(), &time(2 * missed.start), ("", "")).await;
+        write(&cluster, 2..4, &time(4), ("", "")).await;
+        assert_eq!(cut(&cluster, 0, 8).await.0, expected);
+        let _record = start(&cluster);
+        until_recorded(&cluster).await;
+        assert_eq!(cut(&cluster, 1, 8).await.0, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_time_that_a_clock_reached_many_pages_too_early_is_refused() {
+    let cluster = Cluster::new(1).await;
+    let _record = start(&cluster);
+    list(&cluster, 0..2, &time(0), ("", "")).await;
+    list(&cluster, 10..12, &time(700), ("", "")).await;
+    list(&cluster, 100..460, &time(10), ("", "")).await;
+    let said = fails(&mut clip(&cluster, "out", 700, 704)).await;
+    assert!(said.contains("that time is ambiguous"), "{said}");
+    assert_eq!(cut(&cluster, 690, 694).await.0, "440;441;.");
+    assert_eq!(cut(&cluster, 710, 714).await.0, "450;451;.");
 }
 
 #[tokio::test]

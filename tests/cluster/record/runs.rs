@@ -2,8 +2,8 @@
 
 use anyhow::ensure;
 
-use super::{Encoder, assert_empty, clip, shown, start, time, until_recorded};
-use crate::harness::{Cluster, expect_failure, fails, run, succeeds};
+use super::{Encoder, RECORD, assert_empty, clip, shown, start, time, until_recorded};
+use crate::harness::{Cluster, eventually, expect_failure, fails, run, succeeds};
 
 fn encoder(cluster: &Cluster, window: u64) -> Encoder {
     Encoder { overwrites: true, ..Encoder::new(cluster, window) }
@@ -145,7 +145,7 @@ async fn a_second_segment_that_overtakes_the_first_is_kept_though_each_has_its_o
     }
 }
 
-/// The log has just the same lines as if one run had written both segments.
+/// Only the first playlist's ETag shows that one run has not written both segments.
 #[tokio::test]
 async fn a_segment_is_not_taken_from_a_run_that_nobody_watched_and_that_nothing_overwrote() {
     let cluster = Cluster::new(1).await;
@@ -154,11 +154,72 @@ async fn a_segment_is_not_taken_from_a_run_that_nobody_watched_and_that_nothing_
     encoder.restart(2);
     encoder.count = 1;
     encoder.add(1).await;
-    let (status, ..) = run(&mut clip(&cluster, "out", 4, 8)).await;
+    assert_refused(&cluster, "index-1-0.m4s", 4, 8).await;
+}
+
+/// The log has just the same lines as if one run had written all, and the playlist no longer has its beginning.
+#[tokio::test]
+async fn nor_is_it_if_all_uploads_of_the_next_run_have_failed_until_its_playlist_slid() {
+    let cluster = Cluster::new(1).await;
+    let mut encoder = encoder(&cluster, 3);
+    encoder.add(3).await;
+    encoder.restart(2);
+    encoder.count = 3;
+    encoder.add(2).await;
+    let (status, ..) = run(&mut clip(&cluster, "out", 12, 18)).await;
     let shown = shown(&cluster.client(), "@/out/index.m3u8").await;
     let verdict = || {
         ensure!(!status.success(), "it has published {shown:?}");
         Ok(())
     };
-    expect_failure("clip-guesses", "]0;6;.", verdict());
+    expect_failure("clip-guesses", "]4;14;16;.", verdict());
+}
+
+#[tokio::test]
+async fn a_segment_that_comes_after_the_next_has_been_listed_is_kept() {
+    let cluster = Cluster::new(1).await;
+    let (_record, mut encoder) = (start(&cluster), encoder(&cluster, 8));
+    encoder.add(3).await;
+    until_recorded(&cluster).await;
+    encoder.count += 1;
+    encoder.add(1).await;
+    // It has read that version once it has got to a later playlist.
+    Encoder { rendition: "other", ..Encoder::new(&cluster, 8) }.add(1).await;
+    until_recorded_count(&cluster, 4).await;
+    encoder.put("index-1-3.m4s", "6;".into()).await;
+    encoder.add(1).await;
+    until_recorded(&cluster).await;
+    assert_shown(&cluster, 0, 12, "[1]0;2;4;6;8;10;.").await;
+}
+
+async fn until_recorded_count(cluster: &Cluster, count: u32) {
+    eventually("the segments", async || {
+        ensure!(RECORD.metric(cluster, "segments_total").await? >= count.into());
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_advertisement_that_was_stored_beforehand_is_kept_each_time_that_it_is_shown() {
+    let cluster = Cluster::new(1).await;
+    let (_record, encoder) = (start(&cluster), encoder(&cluster, 0));
+    encoder.put("ad.ts", "ad;".into()).await;
+    let names = ["0", "1", "ad", "3", "4", "5", "6", "ad", "8"];
+    for (number, name) in names.iter().enumerate() {
+        if *name != "ad" {
+            encoder.put(&format!("{name}.ts"), format!("{name};")).await;
+        }
+        let first = number.saturating_sub(2);
+        let mut text = format!("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{first}\n");
+        text += &format!("#EXT-X-PROGRAM-DATE-TIME:{}\n", time(2 * first as u64));
+        for at in first..=number {
+            let is_cut = names[at.saturating_sub(1)..=at].contains(&"ad");
+            text += if is_cut { "#EXT-X-DISCONTINUITY\n" } else { "" };
+            text += &format!("#EXTINF:2,\n{}.ts\n", names[at]);
+        }
+        encoder.put("index.m3u8", text + "#EXT-X-ENDLIST\n").await;
+        until_recorded(&cluster).await;
+    }
+    assert_shown(&cluster, 0, 18, "0;1;|ad;|3;4;5;6;|ad;|8;.").await;
 }

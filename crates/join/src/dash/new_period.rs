@@ -191,5 +191,5 @@ impl Splice<'_, '_> {
 }
 
 fn fingerprint<'a>(inits: impl Iterator<Item = &'a Source>) -> String {
-    digest(inits.map(|it| &it.info.etag).join(" ").as_bytes())
+    digest(inits.map(|it| &it.put.etag).join(" ").as_bytes())
 }

@@ -268,24 +268,24 @@ impl<'a> Splice<'_, 'a> {
         is_newest: bool,
     ) -> Result<bool> {
         let own = &self.last().tracks[track];
-        let (file, before) =
-            (own.name(slot), own.slots.last().filter(|_| is_newest).map(|it| own.name(it)));
+        let (file, before) = (own.name(slot), own.slots.last().map(|it| own.name(it)));
+        let init = own.init.as_ref().map(|it| self.beside(it));
         let Some(source) = self.step.locate(input, &self.beside(&file), None).await? else {
             return Ok(false);
         };
-        // A manifest can overtake its last segment, whose name may still hold that of an earlier run.
-        if let Some(before) = before.filter(|_| source.position < self.step.memory.floor)
+        // Its name may still hold an earlier run's segment: the manifest has overtaken it, or its upload has failed.
+        if let Some(before) = before.filter(|_| source.put.position < self.step.memory.floor)
             && let Some(before) = self.step.locate(input, &self.beside(&before), None).await?
-            && source.position < before.position
+            && source.put.position < before.put.position
+            && (is_newest || self.step.is_from_before(&source, init.as_deref()).await?)
         {
             return Ok(false);
         }
-        let init = own.init.as_ref().map(|it| self.beside(it));
         if !self.step.is_as_listed(&source, init.as_deref()).await? {
             return Ok(false);
         }
         self.copy(&source, &self.last().copy(self.step.name, &file)).await?;
-        self.step.note_progress(self.step.memory.floor.max(source.position));
+        self.step.note_progress(self.step.memory.floor.max(source.put.position));
         let last = self.manifest.periods.last_mut().expect("it has been read");
         last.tracks[track].slots.push(slot, 1);
         self.has_grown = true;

@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use shardwright_client::Position;
 use shardwright_playlist::media::{File, Map, Media, Piece, Segment, milliseconds, with_iv};
 use shardwright_playlist::place::{copies_of, directory_of, extension, relative_uri};
 use shardwright_playlist::tables;
@@ -128,9 +127,14 @@ pub fn is_part(copy: &str) -> bool {
 impl Run {
     /// As far as one piece of an input's playlist shows it.
     pub fn ending_with(piece: &Source, from: &Media) -> Run {
-        let stored_s = piece.info.modified_s.unwrap_or_default();
+        let stored_s = piece.put.stored_s;
         let first_s = (from.segments.len() == 1).then(|| stored_s..stored_s + from.target_s as i64);
-        Run { began: piece.position, reached: piece.position, first_s, has_overtaken: false }
+        Run {
+            began: piece.put.position,
+            reached: piece.put.position,
+            first_s,
+            has_overtaken: false,
+        }
     }
 }
 
@@ -150,7 +154,7 @@ impl Splice<'_, '_> {
         let closes_splice = is_spliced && at.part.is_none();
         let mut source = None;
         if !piece.is_gap && !closes_splice {
-            source = self.locate(input, from, at, joint).await?;
+            source = self.stored(input, from, at).await?;
             if source.is_none() {
                 return Ok(false);
             }
@@ -182,7 +186,7 @@ impl Splice<'_, '_> {
             last.tags.clone_from(&segment.tags);
         }
         if let Some(source) = &source {
-            self.step.note_progress(source.position);
+            self.step.note_progress(source.put.position);
             if let Some(run) = &mut self.step.memory.run {
                 *run = Run {
                     began: run.began,
@@ -199,38 +203,16 @@ impl Splice<'_, '_> {
         Ok(true)
     }
 
-    /// Finds a piece's file. One that was written after the piece had left its playlist is another's.
+    /// Finds a piece's file, unless its key holds another.
     pub async fn stored(&self, input: usize, from: &Media, at: At) -> Result<Option<Source>> {
-        let Some(File { name, range }) = at.piece(from).map(|it| &it.file) else { return Ok(None) };
-        // A file of ranges grows.
-        let last_listed_at = self.listed_until(input, from, at).filter(|_| range.is_none());
-        let found = self.step.locate(input, name, *range).await?;
-        Ok(found.filter(|it| last_listed_at.is_none_or(|last| it.position < last)))
-    }
-
-    /// The last version that had a piece, unless that is the present one.
-    pub fn listed_until(&self, input: usize, from: &Media, at: At) -> Option<Position> {
-        let index = at.sequence.checked_sub(from.first)? as usize;
-        Some(self.step.input(input)?.unlisted.get(index)?.listed_at)
-    }
-
-    async fn locate(
-        &self,
-        input: usize,
-        from: &Media,
-        at: At,
-        joint: Joint,
-    ) -> Result<Option<Source>> {
         let Some(piece) = at.piece(from) else { return Ok(None) };
-        let Some(source) = self.stored(input, from, at).await? else {
-            return Ok(None);
-        };
-        // A playlist can overtake its last segment, whose name may still hold that of an earlier run.
-        let newest = from.segments.last().and_then(|it| it.whole.as_ref().or(it.parts.last()));
-        let is_newest = newest == Some(piece) && !from.has_ended && joint == Joint::Same;
-        let is_stale = is_newest && source.position < self.step.memory.floor;
-        let init = from.segment(at.sequence).and_then(|it| Some(&*it.map.as_ref()?.file.name));
-        Ok((!is_stale && self.step.is_as_listed(&source, init).await?).then_some(source))
+        let meant = self.step.readers[input].meant(from, at.sequence, at.part).await?;
+        Ok(meant.stored().map(|it| Source::of(input, &piece.file, it)))
+    }
+
+    /// Whether a piece has left its input's playlist.
+    pub fn has_left(&self, input: usize, from: &Media, at: At) -> bool {
+        self.step.input(input).is_some_and(|it| at.sequence < from.first + it.unlisted.len() as u64)
     }
 
     fn key_file(&self, input: usize, key: &Tag) -> Option<File> {
@@ -278,7 +260,7 @@ impl Splice<'_, '_> {
             else {
                 return Ok(None);
             };
-            let is_equal = |it: &&Lasting| (&it.etag, it.range) == (&source.info.etag, file.range);
+            let is_equal = |it: &&Lasting| (&it.etag, it.range) == (&source.put.etag, file.range);
             let copy = match self.cursor.lasting.iter().find(is_equal) {
                 Some(known) if joint == Joint::Handover => known.copy.clone(),
                 // A rule for `.m4s` is meant for segments.
@@ -291,7 +273,7 @@ impl Splice<'_, '_> {
             lasting.push(Lasting {
                 name: file.name.clone(),
                 range: file.range,
-                etag: source.info.etag,
+                etag: source.put.etag,
                 copy,
             });
         }

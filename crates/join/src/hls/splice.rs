@@ -196,7 +196,7 @@ impl Splice<'_, '_> {
                     && !self.cursor.is_spliced
                     && self.append((input, from), whole, Joint::Same).await?;
             if !is_taken {
-                if self.listed_until(input, from, at).is_some() {
+                if self.has_left(input, from, at) {
                     return Ok(Pause::Broken);
                 }
                 // A file of ranges is stored once its segment is whole.
@@ -222,7 +222,7 @@ impl Splice<'_, '_> {
                     .step
                     .locate_listed(input, &file.name)
                     .await?
-                    .is_some_and(|it| it.info.etag != etag)
+                    .is_some_and(|it| it.put.etag != etag)
             {
                 return Ok(false);
             }
@@ -236,7 +236,11 @@ impl Splice<'_, '_> {
         };
         let is_same = self.step.fingerprint(&found).await? == *last;
         if is_same {
-            self.step.memory.floor = self.step.memory.floor.min(found.position);
+            self.step.memory.floor = self.step.memory.floor.min(found.put.position);
+            let reader = &self.step.readers[input];
+            if reader.is_adrift() {
+                reader.vouch(found.put.position);
+            }
         }
         Ok(is_same)
     }
@@ -313,8 +317,9 @@ impl Splice<'_, '_> {
         let map = from.segment(at.sequence).and_then(|it| it.map.as_ref()).map(|it| &it.file);
         let oldest =
             listed_by(self.step, input).and_then(|it| Some(&it.first()?.whole.as_ref()?.file));
-        let began = locate(map.or(oldest)).await?.map_or(0, |it| it.position.min(piece.position));
-        let reached = self.step.input(input).map_or(piece.position, |it| it.version.position);
+        let began =
+            locate(map.or(oldest)).await?.map_or(0, |it| it.put.position.min(piece.put.position));
+        let reached = self.step.input(input).map_or(piece.put.position, |it| it.version.position);
         Ok(Some(Run { began, reached, ..Run::ending_with(&piece, from) }))
     }
 
@@ -373,10 +378,7 @@ impl Splice<'_, '_> {
         let new = Vec::from_iter(pieces[first..].iter().skip_while(is_shown));
         for rest in new.windows(least_pieces) {
             let &(at, _, piece) = rest[0];
-            let is_listed = self.listed_until(input, from, at).is_none();
-            if is_independent(at, piece)
-                && (is_listed || self.stored(input, from, at).await?.is_some())
-            {
+            if is_independent(at, piece) && self.stored(input, from, at).await?.is_some() {
                 return Ok(Some(at));
             }
         }

@@ -1,0 +1,327 @@
+//! The first half of the fold: what each version of a playlist is to the last. It does no I/O.
+
+use std::collections::{HashMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use shardwright_client::Position;
+use shardwright_playlist::media::{Media, Piece, Segment};
+
+use super::writes::{Write, Writes};
+
+/// So many segments are remembered after they have left the playlist.
+const MOST_LEFT: usize = 256;
+/// Of a longer playlist it remembers only the end, and of a segment only its first parts.
+const MOST_LISTED: usize = 1024;
+const MOST_PARTS: usize = 32;
+/// So much is kept of a run's first version.
+const BEGINNING_BYTES: usize = 2048;
+/// A restart that lists the same numbers shows in the files of the last few.
+const WITNESSES: usize = 3;
+
+/// What a version is to the last that was read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Change {
+    /// It is of the same run, or lists nothing.
+    Continues,
+    /// It is an earlier version of the same run, come late.
+    IsStale,
+    /// It shares no segment with the last, and is the very next.
+    Restarts,
+    /// The same, but the playlist was deleted between them, or did not exist.
+    FollowsDelete,
+    /// It shares no segment with the last, and there may have been versions between them.
+    FollowsMissed,
+}
+
+/// One playlist, as its versions and the log have shown it.
+#[derive(Default)]
+pub struct Fold {
+    pub(super) playlist: String,
+    /// Each version up to here has been read, or counted as missed.
+    read_until: Option<Position>,
+    has_missed: bool,
+    /// Whatever is read was the latest version at some time after this.
+    began_at: Position,
+    /// The last version that listed anything.
+    pub(super) version: Position,
+    pub(super) listed: VecDeque<Listed>,
+    pub(super) left: VecDeque<Listed>,
+    /// The names of its last few files.
+    last_names: Vec<String>,
+    /// The first listing of the last segment that has been forgotten.
+    pub(super) forgotten: Position,
+    pub(super) run: Run,
+}
+
+/// A segment of a version.
+#[derive(Clone, Default)]
+pub struct Listed {
+    pub sequence: u64,
+    date_ms: Option<i64>,
+    whole: Option<u64>,
+    parts: Vec<u64>,
+    /// The last version that was read without it, if any, and the first and the last that had it.
+    pub unlisted_at: Option<Position>,
+    pub since: Position,
+    pub until: Position,
+    /// The last version in which an earlier segment had its name.
+    pub name_listed_at: Position,
+}
+
+/// What an encoder has written since it last started.
+#[derive(Default)]
+pub struct Run {
+    /// The first of its versions that was read, and that one's first number.
+    pub version: Position,
+    pub first: u64,
+    /// The version before that.
+    pub previous: Position,
+    /// How that first version begins, and its size.
+    pub beginning: Vec<u8>,
+    pub size: u64,
+    pub target_s: u64,
+    /// Nothing had left the playlist by then, so each earlier version of the run is the beginning of that one.
+    pub has_only_grown: bool,
+    /// Earlier runs have written up to here, under the same names.
+    pub floor: Position,
+    /// The same, as far as segments go.
+    pub segments_floor: Position,
+    /// A version here is not its own, though nobody has read it.
+    pub foreign: Position,
+    /// The last run may have stored the segments from this number on, and not listed them.
+    pub orphans: Option<u64>,
+    /// The log has been searched for earlier runs from here on.
+    pub searched_from: Option<Position>,
+    /// Before this there was no log to search.
+    pub oldest: Position,
+    /// Its oldest put that is known, and its newest.
+    pub span: Option<(Position, Position)>,
+    /// The number of the segment that was found first.
+    pub found_first: Option<u64>,
+    /// The last segment that was a file from before, such as an advertisement.
+    pub inserted: Option<u64>,
+}
+
+fn hash(piece: &Piece) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(&piece.file)
+}
+
+impl Listed {
+    fn of(sequence: u64, segment: &Segment, position: Position) -> Listed {
+        Listed {
+            sequence,
+            date_ms: segment.date_ms,
+            whole: segment.whole.as_ref().map(hash),
+            parts: segment.parts.iter().take(MOST_PARTS).map(hash).collect(),
+            unlisted_at: None,
+            since: position,
+            until: position,
+            name_listed_at: 0,
+        }
+    }
+
+    fn names(&self) -> impl Iterator<Item = u64> {
+        self.whole.into_iter().chain(self.parts.iter().copied())
+    }
+
+    /// Encoders round a date anew in each version, and use the names again when they restart.
+    fn is(&self, segment: &Segment) -> bool {
+        let apart_ms = self.date_ms.zip(segment.date_ms).map_or(0, |(old, new)| old.abs_diff(new));
+        let files = (self.whole.zip(segment.whole.as_ref())).or(self
+            .parts
+            .first()
+            .copied()
+            .zip(segment.parts.first()));
+        files.is_none_or(|(old, new)| old == hash(new))
+            && apart_ms as f64 <= 500.0 * segment.seconds()
+    }
+}
+
+impl Fold {
+    pub fn new(playlist: &str, began_at: Position) -> Fold {
+        Fold { playlist: playlist.into(), began_at, ..Fold::default() }
+    }
+
+    /// Notes that the playlist did not exist at a position.
+    pub fn note_absence(&mut self, position: Position) {
+        self.read_until.get_or_insert(position);
+    }
+
+    /// Whether any version has gone unread or unused since this was last asked.
+    pub fn take_missed(&mut self) -> bool {
+        std::mem::take(&mut self.has_missed)
+    }
+
+    /// Whether the present run's names go round.
+    pub(super) fn has_ring(&self) -> bool {
+        self.listed.iter().any(|it| it.name_listed_at >= self.run.version)
+    }
+
+    fn entry(&self, sequence: u64) -> Option<&Listed> {
+        self.listed.get(sequence.checked_sub(self.listed.front()?.sequence)? as usize)
+    }
+
+    /// The segments that have the same numbers in a version and in the last.
+    fn shared<'a>(
+        &self,
+        media: &'a Media,
+    ) -> impl DoubleEndedIterator<Item = (&Listed, &'a Segment)> {
+        let all = media.segments.iter().enumerate();
+        all.filter_map(|(at, it)| Some((self.entry(media.first + at as u64)?, it)))
+    }
+
+    /// The names whose writes [`Fold::apply`] needs.
+    pub fn witnesses<'a>(&'a self, media: &'a Media) -> impl Iterator<Item = &'a str> {
+        self.last_names.iter().map(String::as_str).chain(self.last_known(media))
+    }
+
+    /// A version's last few files, of those whose numbers have been listed before.
+    fn last_known<'a>(&self, media: &'a Media) -> Vec<&'a str> {
+        let end = self.listed.back().map_or(0, |it| it.sequence + 1);
+        let known = media.segments.iter().take(end.saturating_sub(media.first) as usize);
+        let pieces = known.filter_map(|it| it.whole.as_ref().or(it.parts.first()));
+        let files = pieces.filter(|it| !it.is_gap && it.file.range.is_none());
+        files.rev().take(WITNESSES).map(|it| &*it.file.name).collect()
+    }
+
+    /// Takes the version at a position. `writes` has the playlist's own, and its witnesses'.
+    pub fn apply(
+        &mut self,
+        writes: &Writes,
+        position: Position,
+        text: &[u8],
+        media: &Media,
+    ) -> Change {
+        if position < self.version {
+            // The newer one has been removed from a bucket with versions.
+            *self = Fold::new(&self.playlist, writes.of(&self.playlist).after);
+        }
+        let own = writes.of(&self.playlist);
+        let read_until = self.read_until.replace(position.max(self.began_at));
+        let last = if self.version > 0 { Some(self.version) } else { read_until };
+        let has_missed = read_until.is_none_or(|last| {
+            last < position && (own.after > last || own.between(last, position).next().is_some())
+        });
+        self.has_missed |= has_missed;
+        if position == self.version || media.segments.is_empty() {
+            return Change::Continues;
+        }
+
+        let end = self.listed.back().map(|it| it.sequence + 1);
+        let is_shorter = Some(media.end()) < end;
+        let is_rewritten = |name: &&str| {
+            let history = writes.of(name);
+            let is_new = history.between(self.version, position).next().is_some();
+            let start = match self.run.span {
+                Some((oldest, _)) => oldest - 1,
+                // A put before its first version may be one that the last run never listed.
+                None if self.version > self.run.version => self.run.version,
+                None => self.run.previous,
+            };
+            let floor = self.run.floor.max(self.run.segments_floor).max(start);
+            let is_other = !media.is_dated()
+                && !self.has_ring()
+                && history.replaced(floor, position).is_some();
+            is_new && (is_shorter || is_other)
+        };
+        let is_same_run = self.shared(media).next().is_some()
+            && self.shared(media).all(|(old, new)| old.is(new))
+            && !self.last_known(media).iter().any(is_rewritten);
+        let change = match is_same_run {
+            true if is_shorter && !media.has_ended => return Change::IsStale,
+            true => Change::Continues,
+            false if has_missed => Change::FollowsMissed,
+            false => {
+                let is_delete = |it: &Write| matches!(*it, Write::Delete(at) if at > self.version);
+                match end.is_none() || own.writes.iter().any(is_delete) {
+                    true => Change::FollowsDelete,
+                    false => Change::Restarts,
+                }
+            }
+        };
+        if !is_same_run {
+            let last_put = self.last_put(writes);
+            self.left.extend(self.listed.drain(..));
+            self.left.iter_mut().for_each(|it| it.until = it.until.min(last_put));
+            let reached = end.filter(|&it| media.first < it);
+            let floor = if reached.is_some() { last_put } else { 0 };
+            self.begin_run((position, text, media), self.run.floor.max(floor), reached);
+        }
+        self.list((last, position), media);
+        change
+    }
+
+    /// Where the present run has stored its last file. A front may store the next run's before its last version.
+    fn last_put(&self, writes: &Writes) -> Position {
+        let last = |name: &String| {
+            let history = writes.of(name);
+            let last = history.between(self.run.floor, self.version).next_back();
+            last.map_or(history.after, |it| it.position)
+        };
+        let newest = self.run.span.map_or(0, |it| it.1);
+        self.last_names
+            .iter()
+            .map(last)
+            .max()
+            .map_or(self.version, |it| it.max(newest).min(self.version))
+    }
+
+    /// `reached` is how far the last run had got, if this one uses its numbers again.
+    fn begin_run(
+        &mut self,
+        (version, text, media): (Position, &[u8], &Media),
+        floor: Position,
+        reached: Option<u64>,
+    ) {
+        let is_plain = |it: &Segment| {
+            it.parts.is_empty() && it.whole.as_ref().is_some_and(|it| it.file.range.is_none())
+        };
+        self.run = Run {
+            version,
+            first: media.first,
+            previous: self.version,
+            beginning: text[..text.len().min(BEGINNING_BYTES)].into(),
+            size: text.len() as u64,
+            target_s: media.target_s,
+            has_only_grown: (media.first == 0 || media.end() == 2)
+                && media.segments.iter().all(is_plain),
+            floor,
+            orphans: reached,
+            ..Run::default()
+        };
+    }
+
+    fn list(&mut self, (last, position): (Option<Position>, Position), media: &Media) {
+        let gone = |it: &Listed| it.sequence < media.first;
+        self.left.extend(self.listed.drain(..self.listed.partition_point(gone)));
+        let excess = self.left.len().saturating_sub(MOST_LEFT);
+        self.forgotten =
+            self.left.drain(..excess).next_back().map_or(self.forgotten, |it| it.since);
+
+        let earlier = self.left.iter().flat_map(|it| it.names().map(|name| (name, it.until)));
+        let mut earlier = HashMap::<_, _>::from_iter(earlier);
+        // A name that a version lists twice can only mean one file.
+        self.listed.iter().flat_map(Listed::names).for_each(|it| _ = earlier.remove(&it));
+        let describe = |(sequence, segment)| {
+            let mut new = Listed::of(sequence, segment, position);
+            let old = self.entry(sequence);
+            (new.unlisted_at, new.since, new.name_listed_at) =
+                old.map_or((last, position, 0), |it| (it.unlisted_at, it.since, it.name_listed_at));
+            if old.is_none_or(|it| it.whole.is_none()) {
+                let times = new.names().filter_map(|it| earlier.get(&it).copied());
+                new.name_listed_at = times.fold(new.name_listed_at, Position::max);
+            }
+            new
+        };
+        let all = (media.first..).zip(&media.segments);
+        self.listed =
+            all.skip(media.segments.len().saturating_sub(MOST_LISTED)).map(describe).collect();
+        if self.listed.iter().any(|it| (1..self.run.version).contains(&it.name_listed_at)) {
+            self.run.orphans.get_or_insert(0);
+        }
+        let pieces =
+            media.segments.iter().rev().flat_map(|it| it.whole.iter().chain(it.parts.iter().rev()));
+        self.last_names = pieces.take(WITNESSES).map(|it| it.file.name.clone()).collect();
+        self.version = position;
+    }
+}

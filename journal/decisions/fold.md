@@ -1,0 +1,41 @@
+# One fold over the log's lines, for `join` and `record`
+
+## The problem
+
+Both heard each line, kept only that a playlist had changed, and then asked for each file with a HEAD. From its position they guessed which run it was of, each by rules of its own. `join` doubted only the newest segment, and so [published an earlier run's](../bugs/live-video/join-publishes-an-earlier-run.md). `record` doubted all that was older than its run, and so refused advertisements that `join` took.
+
+## The design
+
+`follower/src/fold` has two pure halves. One says what a version is to the last: more of the same run, a stale copy, a restart, or what follows a delete or versions that were missed. The other says which put a listed name means: the latest since that name was last listed. Both programs copy or record that put's ETag.
+
+A *ledger* keeps the latest lines of a directory, up to 48 MiB. For what is older the fold states a need, and the ledger sends a HEAD or reads the log. So a start, a gap and a flood of lines from another channel all take one path, and cost only time.
+
+| option | |
+|---|---|
+| Keep each put until a playlist claims it. | Several playlists list one file, and none lists a thumbnail. |
+| Bind each segment when it is listed. | A start would send a HEAD for each listed segment, and a standby input's are seldom needed. |
+| **Remember when each segment was listed, and bind it when it is asked for.** | Chosen. |
+| Fold manifests too. | A timeline of a few bytes can name 200,000 files. DASH takes its puts from the ledger, and shares the rule for a late one, but keeps its own for an old one. |
+
+## Wrong guesses
+
+Seeded histories found the first three within seconds.
+
+- **That a put after the last run's last version is the next run's.** A run can die with a segment that it has not listed. So past the numbers that it had reached, a put must be newer than the next run's first.
+- **That a put after a version is that version's, come late, if the key has no other.** At a start the earlier put is just not known, so the log is read first. And a segment that the next has passed may never come, so it waits for a newer version.
+- **That a shorter version is a restart.** It may be an old one that was delayed. It is a restart only if its dates or its files are new.
+- **That a run ends with its last version.** A front delivers a backlog's segments before its playlists, so the next run's come before that. A run ends with its last *file*.
+- **That a name which is listed again needs a new put.** An advertisement does not. It has a discontinuity before it, which a failed upload lacks.
+- **That an undated restart always shows.** If nothing is known of the earlier puts, a new one may be late or another run's. Taking it for a restart lost sound segments, so `join` keeps the fingerprint of its last piece, which it needs across its own restarts anyway.
+
+## What it cost
+
+It was meant to leave less code, and did not. The fold has some 1,150 lines without its tests, and about 400 went from the two programs. One timer went, for the age of a run's first segment. The waits for silence and for a missing file stay, since no line says that a put will never come.
+
+A segment no longer costs a HEAD in either program.
+
+[What no fold can tell](../bugs/live-video/clip-guesses.md#a-run-that-nobody-watched) is left out of the seeded histories, where a comment names each case.
+
+## Tests
+
+`follower/src/fold/tests` has 4,500 histories of an encoder that restarts, uses names again, sets its clock back, and loses, delays and reorders uploads. `tests/cluster/join/seeded.rs` does the like with two encoders, unequal tracks, outages, trims and the real commands. It has the removed contest's cases of events, stops in the first segments, and restarts of both in one outage.
