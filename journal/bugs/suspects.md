@@ -227,7 +227,7 @@ None of these has a test that is expected to fail. [The searches](../runs/search
 | dates | Until a cluster is raised from level 12, the date of an expiry's marker can change. |
 | catching up | `cluster recover` holds a backlog in memory, at about 100 bytes a write. A snapshot should still never end below about 0.9 Mbit/s. By reading, a subscriber's feed throws a late reply away, as snapshots did. |
 | slow links | At 50 Mbit/s, 4 of 10 old values that were read at once got 503, and none with `f2a1a64e`. At 25 to 100 Mbit/s, small puts with 1.5 kB of metadata take two or three times as long as they did. At 100 Mbit/s, boto3 runs out of retries on an old value of 96 MiB, with either build. Below 25 Mbit/s no probe of the link ends. |
-| fronts | An idle PUT holds up a later upload of its key for 59.5 s. A run with 1,500 writers over HTTPS hung with either build, perhaps in the tester's own program. By reading, a download is resumed only once, and two fronts with one host name share a playlist's series. |
+| fronts | A run with 1,500 writers over HTTPS hung with either build, perhaps in the tester's own program. By reading, a form that has got 503 is not called off, since its credential and key are in its body. |
 | forms | The holder of a presigned PUT can test a guess of the value with `If-Match`. |
 | followers | With Shaka's subtitles from a file, joined periods started far ahead of the clock, which was not traced. |
 | mirrors | A fill misses deletes that the log has trimmed. With a key that cannot write, it only warns that the store may hide keys. A mirror whose state is lost takes each copy for its bucket's own, and so does its first run on an earlier release's state. |

@@ -49,7 +49,7 @@ struct Account {
 }
 
 /// Leave to repeat one refused request. It is spent unless it is given back.
-pub struct Ticket(RepeatBudget);
+pub struct Ticket(RepeatBudget, f64);
 
 impl RepeatBudget {
     /// Counts a request that was served.
@@ -81,15 +81,22 @@ impl RepeatBudget {
     /// Waits until a refused request may be sent again. Dropping this gives up its place in line.
     pub async fn ticket(&self) -> Ticket {
         let _first = self.0.line.lock().await;
-        while !self.update(|account| spend(&mut account.tickets)) {
+        while !self.update(|account| spend(&mut account.tickets, 1.0)) {
             _ = timeout(TICKET_PERIOD, self.0.earned.notified()).await;
         }
-        Ticket(self.clone())
+        Ticket(self.clone(), 1.0)
+    }
+
+    /// Takes so many tickets at once, if they are there and nobody waits for one.
+    pub fn try_tickets(&self, count: u32) -> Option<Ticket> {
+        let _first = self.0.line.try_lock().ok()?;
+        let is_paid = self.update(|account| spend(&mut account.tickets, count.into()));
+        is_paid.then(|| Ticket(self.clone(), count.into()))
     }
 
     /// Whether a late request may be sent to a second server now. If so, that is counted.
     pub fn try_hedge(&self) -> bool {
-        !self.is_strained() && self.update(|account| spend(&mut account.hedges))
+        !self.is_strained() && self.update(|account| spend(&mut account.hedges, 1.0))
     }
 
     fn earn(&self, tickets: f64, hedges: f64) {
@@ -115,7 +122,7 @@ impl Ticket {
     /// The repeat was served, and so wasted nothing. One that was not prompt gets only half of its ticket
     /// back, so that a backlog drains without keeping the servers' queues full.
     pub fn give_back(self, was_prompt: bool) {
-        self.0.earn(if was_prompt { 1.0 } else { 0.5 }, 0.0);
+        self.0.earn(if was_prompt { self.1 } else { self.1 / 2.0 }, 0.0);
     }
 }
 
@@ -144,10 +151,10 @@ impl Account {
     }
 }
 
-fn spend(saved: &mut f64) -> bool {
-    let has_one = *saved >= 1.0;
-    *saved -= f64::from(has_one);
-    has_one
+fn spend(saved: &mut f64, price: f64) -> bool {
+    let has_enough = *saved >= price;
+    *saved -= price * f64::from(has_enough);
+    has_enough
 }
 
 #[cfg(test)]

@@ -6,17 +6,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
-use http::header::EXPECT;
+use futures::{FutureExt, StreamExt, stream};
+use http::header::{CONTENT_LENGTH, EXPECT};
 use http::request::Parts;
 use http::{HeaderValue, StatusCode};
-use shardwright_api::{Ask, CALL_OFF_HEADER, REPEATS_HEADER, Referral, Report, STEERING_HEADER};
-use shardwright_client::{Error, Forwarded, routing};
+use shardwright_api::{
+    Ask, CALL_OFF_HEADER, ONCE_HEADER, REPEATS_HEADER, Referral, Report, STEERING_HEADER,
+};
+use shardwright_client::{Error, Ticket, routing};
+use shardwright_s3::proxying::{EARLY, ORDERED_HEADER, WRITE_ID_HEADER};
 use shardwright_steering::Trip;
-use tokio::sync::SemaphorePermit;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::reply::Reply;
+use crate::course::Repeat;
+use crate::outside::{Forwarded, on_continue};
+use crate::reply::{Reply, Teller};
 use crate::servers::Server;
 use crate::tape::{Player, Tape};
 use crate::{credentials, http1};
@@ -25,17 +30,6 @@ use crate::{credentials, http1};
 const CONTINUE_WAIT: Duration = Duration::from_secs(1);
 
 pub type Pieces = BoxStream<'static, std::io::Result<Bytes>>;
-
-/// When a request may be sent again.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Repeat {
-    /// It is a write with an id, and is sent until a server has judged it.
-    UntilJudged,
-    /// It is a read.
-    Freely,
-    /// It might take effect twice.
-    IfUnsent,
-}
 
 /// The body of a server's answer.
 pub enum Body {
@@ -52,20 +46,20 @@ pub struct Source {
 
 /// How an attempt ends.
 pub enum End {
-    Answered(Reply<Body>),
+    Answered(Reply),
+    /// The head of an answer has come, which stands.
+    Streams(Reply<Box<Source>>),
     Referred(Referral),
     Failed(Error),
 }
 
 pub struct Attempt {
     pub server: Arc<Server>,
-    pub trip: Trip,
     pub began: Instant,
     pub player: Player,
     pub end: BoxFuture<'static, End>,
-    pub calls_off: bool,
-    /// It is a copy of a write that has made no progress.
-    pub copy: Option<SemaphorePermit<'static>>,
+    /// What has been paid for it.
+    pub ticket: Option<Ticket>,
 }
 
 /// What an attempt sends.
@@ -74,6 +68,8 @@ pub struct Message<'a> {
     pub head: &'a Parts,
     pub tape: &'a Tape,
     pub repeat: Repeat,
+    pub id: Option<&'a HeaderValue>,
+    pub teller: Option<&'a Teller>,
     /// It asks that the write never take effect, unless it has.
     pub calls_off: bool,
     pub asks_first: bool,
@@ -85,9 +81,10 @@ impl Attempt {
         let request = message.request(&player, trip.ask());
         let Message { repeat, calls_off, head, .. } = message;
         let wants_report = head.headers.contains_key(STEERING_HEADER);
-        let (asked, _trip, _player) = (server.clone(), trip.clone(), player.clone());
+        let (asked, _trip, _player) = (server.clone(), trip, player.clone());
+        let teller = message.teller.filter(|_| repeat == Repeat::Once && !calls_off).cloned();
         let end = async move {
-            if repeat == Repeat::IfUnsent && !asked.is_alive().await {
+            if !repeat.allows_copies() && !calls_off && !asked.is_alive().await {
                 return Err(Error::NotSent(format!("{} is silent", asked.endpoint.address())));
             }
             let mut answer = asked.endpoint.forward(request).await?;
@@ -104,17 +101,41 @@ impl Attempt {
             }
             let is_refused_write = repeat == Repeat::IfUnsent && status.is_client_error();
             let is_short = is_refused_write || status.is_server_error();
-            let body = match repeat == Repeat::UntilJudged || is_short {
-                true => Body::Whole(answer.bytes().await?),
-                false => Body::Arriving(Box::new(Source { answer, server: asked, _trip, _player })),
-            };
-            Ok(End::Answered(match calls_off && status == StatusCode::NO_CONTENT {
-                true => Reply::called_off().map(Body::Whole),
-                false => Reply { status, headers, body },
-            }))
+            let is_long = status == StatusCode::OK && !headers.contains_key(CONTENT_LENGTH);
+            let head = Reply { status, headers, body: () };
+            if let Some(teller) = teller.filter(|_| is_long) {
+                return relay(head, answer, &teller).await;
+            } else if !repeat.has_id() && !is_short {
+                let source = Box::new(Source { answer, server: asked, _trip, _player });
+                return Ok(End::Streams(head.map(|()| source)));
+            }
+            let body = answer.bytes().await?;
+            let is_called_off = calls_off && status == StatusCode::NO_CONTENT;
+            Ok(End::Answered(if is_called_off { Reply::called_off() } else { head.map(|()| body) }))
         };
         let end = end.map(|end| end.unwrap_or_else(End::Failed)).boxed();
-        Attempt { server, trip, began: Instant::now(), player, end, calls_off, copy: None }
+        Attempt { server, began: Instant::now(), player, end, ticket: None }
+    }
+}
+
+/// A long copy gets its 200 at once, and its result, which may be a failure, at the end of the body. Its client is passed
+/// that as it comes, or it would time out.
+async fn relay(head: Reply<()>, mut answer: Forwarded, teller: &Teller) -> Result<End, Error> {
+    let (pieces, rest) = mpsc::unbounded_channel::<Option<Bytes>>();
+    let body = stream::try_unfold(rest, async |mut rest| {
+        let piece = rest.recv().await.ok_or(std::io::ErrorKind::UnexpectedEof)?;
+        Ok(piece.map(|piece| (piece, rest)))
+    });
+    teller.tell(Reply { status: head.status, headers: head.headers.clone(), body: body.boxed() });
+    let mut text = String::new();
+    while let Some(piece) = answer.piece().await? {
+        text += &String::from_utf8_lossy(&piece);
+        pieces.send(Some(piece)).map_err(|_| Error::Unknown("its client has left".into()))?;
+    }
+    _ = pieces.send(None);
+    match text.contains("Result") || !text.contains("<Error>") {
+        true => Ok(End::Answered(head.map(|()| text.into()))),
+        false => Err(Error::Unknown(text)),
     }
 }
 
@@ -128,8 +149,17 @@ impl Message<'_> {
     /// An unproven write asks before it sends its body. The server's `100 Continue` then shows that it
     /// accepts the credential, and a refusal does not wait for the body's end.
     fn request(self, player: &Player, ask: Ask) -> http::Request<Option<Pieces>> {
-        let Message { head, tape, repeat, calls_off, asks_first } = self;
+        let Message { head, tape, repeat, id, calls_off, asks_first, .. } = self;
         let mut request = http::Request::from_parts(head.clone(), None);
+        if repeat == Repeat::UntilJudged {
+            let word = if tape.has_turn() { "true" } else { EARLY };
+            request.headers_mut().insert(ORDERED_HEADER, HeaderValue::from_static(word));
+        }
+        if let Some(id) = id {
+            // The servers refuse a proxy's id on a copy, since they expect a proxy to repeat it.
+            let name = if repeat == Repeat::Once { ONCE_HEADER } else { WRITE_ID_HEADER };
+            request.headers_mut().insert(name, id.clone());
+        }
         // A server may decline late, when the body has begun to go unasked.
         let can_resend = http1::declared_bytes(&head.headers).is_some_and(|it| tape.can_keep(it));
         let ask = if matches!(ask, Ask::Within(_)) && !can_resend { Ask::Plain } else { ask };
@@ -146,6 +176,8 @@ impl Message<'_> {
             && !tape.is_proven()
             && !tape.can_end()
             && credentials::can_be_proven(head);
+        // The body of a write that is not spooled is a short document, and is sent along.
+        let calls_off = calls_off && (repeat == Repeat::UntilJudged || !tape.has_start());
         if asks || calls_off {
             request.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static("100-continue"));
         } else if holds_body {
@@ -157,11 +189,7 @@ impl Message<'_> {
         }
         if asks {
             let tape = tape.clone();
-            hyper::ext::on_informational(&mut request, move |interim| {
-                if interim.status() == StatusCode::CONTINUE {
-                    tape.prove();
-                }
-            });
+            on_continue(&mut request, move || tape.prove());
         }
         let can_be_proven = credentials::can_be_proven(head);
         let invited = async move {
@@ -194,7 +222,8 @@ mod tests {
             let put = http::Request::put("/video/1.ts").header(CONTENT_LENGTH, bytes).body(());
             let (head, tape) = (&put.unwrap().into_parts().0, recorder.tape());
             let repeat = Repeat::UntilJudged;
-            let message = Message { head, tape, repeat, calls_off: false, asks_first: false };
+            let (id, teller, calls_off, asks_first) = Default::default();
+            let message = Message { head, tape, repeat, id, teller, calls_off, asks_first };
             let request = message.request(&Player::default(), Ask::Within(Duration::ZERO));
             routing::may_be_declined(request.headers())
         };

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, TryStreamExt};
 use http::request::Parts;
-use http::{Method, StatusCode, Version};
+use http::{Method, Version};
 use shardwright_s3::proxying::{
     self, Arrivals, Challenge, CloseSignal, Crossed, Framing, HOP_HEADER_COPIES, Head, Heading,
     Host, Input, LATE_CHALLENGE, Latest, Link, MustBeLast, RefusedEncoder, Steward, send,
@@ -22,7 +22,7 @@ use tokio::task::unconstrained;
 use tokio::time::{Instant, timeout};
 
 use crate::credentials;
-use crate::gateway::{self, Awaited, Gateway, invalid, ready};
+use crate::gateway::{self, Awaited, Gateway, WRITE_BYTES, invalid, ready};
 use crate::http1;
 use crate::order::Predecessors;
 use crate::presence::Presence;
@@ -34,8 +34,6 @@ use crate::tape::{Recorder, Tape};
 const MAX_UNANSWERED: usize = 4096;
 /// The same, beyond a write whose credential no server has accepted. Answers take memory outside the spool.
 const MAX_UNPROVEN: usize = 32;
-/// What a spooled write costs beside its head and its body.
-const WRITE_BYTES: usize = 4 << 10;
 /// After a stop, an encoder that keeps its connection busy may begin further writes for this long.
 const STOP_GRACE: Duration = Duration::from_secs(5);
 /// After a stop, a download has this long to end, as at a server.
@@ -50,6 +48,11 @@ pub enum Audience {
 }
 
 pub struct Conversations(pub Arc<Gateway>, pub Audience);
+
+/// A connection, above TLS.
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin + 'static> Duplex for S {}
 
 impl Host for Conversations {
     fn arrivals(&self) -> &Arc<Arrivals> {
@@ -68,15 +71,12 @@ impl Host for Conversations {
         self.0.stopped_at.get_or_init(Instant::now);
     }
 
-    async fn converse<S>(
+    async fn converse<S: Duplex>(
         &self,
         stream: S,
         link: Link<'_>,
         close: &mut CloseSignal,
-    ) -> io::Result<()>
-    where
-        S: AsyncRead + AsyncWrite + Send + Unpin,
-    {
+    ) -> io::Result<()> {
         let (input, mut output) = tokio::io::split(stream);
         let (owe, owed) = mpsc::channel(MAX_UNANSWERED);
         let conversation = Conversation {
@@ -306,7 +306,7 @@ impl Conversation<'_> {
             let was_in_time = gateway.challenges.was_in_time(&parts, link.client_address());
             let refusal = async move {
                 if let Some(Crossed(why)) = placed.refusal().await {
-                    return Some(conflict(why));
+                    return Some(Reply::conflict(why));
                 }
                 (!was_in_time.await).then(|| invalid(LATE_CHALLENGE))
             };
@@ -316,7 +316,7 @@ impl Conversation<'_> {
                 let (cross, mut crossed) = oneshot::channel();
                 terms.crossing = Some(cross);
                 let explain = move |reply| match crossed.try_recv() {
-                    Ok(()) => conflict(MustBeLast::REFUSAL).map(crate::download::whole),
+                    Ok(()) => Reply::conflict(MustBeLast::REFUSAL).map(crate::download::whole),
                     Err(_) => reply,
                 };
                 reply = reply.map(explain).boxed();
@@ -328,12 +328,10 @@ impl Conversation<'_> {
             (Recorder::new(None), ready(reply))
         } else {
             predecessors.settled().await;
-            let mut place = None;
             if !method.is_safe() {
-                place = gateway.await_earlier_writes(&parts, turn, predecessors).await;
                 terms.signer = presence.attend(&mut parts);
             }
-            gateway.pass(parts, place)
+            gateway.pass(parts, turn, predecessors).await
         };
         let (_sent, sent) = oneshot::channel();
         let tape = recorder.tape().clone();
@@ -414,7 +412,7 @@ impl Conversation<'_> {
             // Only at its end does the server's connection become free for another request.
             while body.try_next().await?.is_some() {}
             self.is_sending.store(false, Ordering::Relaxed);
-            owed.tape.settle();
+            owed.tape.note_answered();
             if is_last {
                 break;
             }
@@ -437,10 +435,6 @@ fn fit_to_pass(head: Head) -> io::Result<Head> {
         _ => return Ok(head),
     };
     Err(io::Error::new(ErrorKind::InvalidData, why))
-}
-
-fn conflict(why: &str) -> Reply {
-    Reply::error(StatusCode::CONFLICT, "OperationAborted", why)
 }
 
 /// An answer after which the connection ends, with the request's body unread.

@@ -13,11 +13,12 @@ use futures::{StreamExt, future};
 use http::header::{CONTENT_LENGTH, CONTENT_RANGE, ETAG, RANGE};
 use http::request::Parts;
 use http::{HeaderValue, Method, StatusCode};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::attempt::{Body, Pieces, Repeat, Source};
+use crate::attempt::{Body, Pieces, Source};
+use crate::course::{Repeat, SILENT_SERVER, TICK};
 use crate::credentials;
-use crate::delivery::{Delivery, TICK};
+use crate::delivery::Delivery;
 use crate::reply::Reply;
 use crate::servers::Servers;
 use crate::tape::Recorder;
@@ -27,8 +28,6 @@ const PROVISIONAL: &str = "x-shardwright-provisional";
 /// An upload goes elsewhere once its server is silent. After this long, its viewers are cut off so that
 /// they can follow it.
 const SILENT_UPLOAD: Duration = Duration::from_millis(1500);
-/// A body that no other server can continue is given up once its server has been silent for this long.
-const SILENT_SERVER: Duration = Duration::from_secs(10);
 
 struct Download {
     servers: Arc<Servers>,
@@ -93,8 +92,12 @@ impl Download {
                 }
                 Ok(Err(error)) => {
                     self.source.server.watch();
-                    if let Some(piece) = self.resume().await {
-                        return Ok(Some(piece));
+                    let broke_at = Instant::now();
+                    while self.rest.is_some() && broke_at.elapsed() < SILENT_SERVER {
+                        if let Some(piece) = self.resume().await {
+                            return Ok(Some(piece));
+                        }
+                        sleep(TICK).await;
                     }
                     return Err(io::Error::other(error));
                 }
@@ -121,8 +124,8 @@ impl Download {
         }
     }
 
-    /// Changes to another source, if that has the same version and yields its next bytes. After a
-    /// failure this is not tried again.
+    /// Changes to another source, if that has the same version and yields its next bytes. Once a
+    /// server has shown that none can, this is not tried again.
     async fn resume(&mut self) -> Option<Bytes> {
         let (position, rest) = self.rest.take().filter(|(_, rest)| !rest.is_empty())?;
         // Some requests cannot be given another range. They are repeated, and what has been sent is skipped.
@@ -135,15 +138,24 @@ impl Download {
             self.head.headers.insert(RANGE, range.try_into().ok()?);
         }
         let no_body = Recorder::new(None);
-        let mut delivery = Delivery::new(&self.servers, &self.head, no_body.tape(), Repeat::Freely);
-        let reply = delivery.run().await;
+        let request = (&self.head, no_body.tape());
+        let mut delivery = Delivery::new(&self.servers, request, Repeat::Freely, None);
+        let reply = delivery.run(async {}).await.reply;
+        let again = Some((position.clone(), rest.clone()));
+        if reply.status.is_server_error() {
+            self.rest = again;
+            return None;
+        }
         let (_, part) =
             part_in(&reply).filter(|(found, part)| *found == position && part.end == rest.end)?;
         let Body::Arriving(mut source) = reply.body else { return None };
         let mut sent_bytes = rest.start.checked_sub(part.start)?;
         let mut skipped = DefaultHasher::new();
         let piece = loop {
-            let piece = timeout(SILENT_SERVER, source.answer.piece()).await.ok()?.ok()??;
+            let Ok(Ok(Some(piece))) = timeout(SILENT_SERVER, source.answer.piece()).await else {
+                self.rest = again;
+                return None;
+            };
             skipped.write(&piece[..sent_bytes.min(piece.len() as u64) as usize]);
             match sent_bytes.checked_sub(piece.len() as u64) {
                 Some(more_bytes) => sent_bytes = more_bytes,

@@ -16,21 +16,21 @@ use parking_lot::Mutex;
 use serde_json::json;
 use shardwright_loops::hosted;
 use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Scope, Steward, Turn, is_playlist};
-use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::attempt::{Body, Pieces, Repeat};
+use crate::attempt::{Body, Pieces};
+use crate::course::{Fate, Repeat};
 use crate::credentials;
 use crate::delivery::Delivery;
 use crate::download;
 use crate::http1;
 use crate::metrics::Metrics;
-use crate::order::{Order, Place, Predecessors};
-use crate::reply::Reply;
+use crate::order::{Order, Place, Predecessors, SILENCE_PERIOD};
+use crate::reply::{Reply, Teller};
 use crate::servers::Servers;
-use crate::spool::Spool;
-use crate::tape::Recorder;
-use crate::writer::Writer;
+use crate::spool::{Spool, Standing};
+use crate::tape::{Recorder, Tape};
+use crate::writer::{Write, Writer};
 
 /// The most failed writes that are logged in a second. Anybody can send one.
 const WARNINGS_PER_S: u32 = 20;
@@ -38,7 +38,8 @@ const FINISH_NOTICE_PERIOD: Duration = Duration::from_secs(5);
 /// A client may send nothing for so many periods in a row. An encoder does so for the length of a
 /// segment, both between requests and within one.
 const SILENT_PERIODS: u32 = 12;
-const SILENCE_PERIOD: Duration = Duration::from_secs(5);
+/// What a spooled write costs beside its head and its body.
+pub const WRITE_BYTES: usize = 4 << 10;
 
 /// An answer that is being fetched.
 pub type Awaited = BoxFuture<'static, Reply<Pieces>>;
@@ -107,20 +108,18 @@ impl Gateway {
         ObjectWrite::of(head, &self.domains)
     }
 
-    /// Keeps a write that is not spooled behind those that are, and could undo it. A copy, which may be an encoder's,
-    /// gets a place ahead of its key's later writes.
-    pub async fn await_earlier_writes(
+    /// Keeps a write that is not spooled behind those that are, and could undo it. One that could itself undo later ones,
+    /// such as a copy, gets a place ahead of them.
+    async fn await_earlier_writes(
         &self,
-        head: &Parts,
+        (head, tape): (&Parts, &Tape),
         turn: Turn,
         last: &mut Predecessors,
     ) -> Option<Place> {
         let scope = Scope::of(head, &self.domains)?;
-        let place = scope.copy().filter(|_| !http1::has_body(&head.headers)).map(|write| {
-            let mut recorder = Recorder::new(None);
-            recorder.push(Bytes::new(), true);
-            self.order.enter(write, false, None, recorder.tape(), turn, last)
-        });
+        let signer = head.extensions.get().filter(|_| matches!(scope, Scope::Bucket { .. }));
+        let enter = |write| self.order.enter(write, false, signer.cloned(), tape, turn, last);
+        let place = scope.write().map(enter);
         self.order.arrivals.read_before(turn.before).await;
         for tape in self.order.earlier_in(&scope, turn, place.as_ref()) {
             tape.settled().await;
@@ -185,29 +184,65 @@ impl Gateway {
         let signer = head.extensions.get().cloned();
         let place = self.order.enter(write, is_checkable, signer, &tape, turn, predecessors);
         self.writer.recognise(&tape, &place);
-        let (gateway, began) = (self.clone(), Instant::now());
+        (recorder, self.carry_out((head, tape, place), Repeat::UntilJudged, refusal))
+    }
+
+    /// Begins a write that has a place, and keeps that until it is settled.
+    fn carry_out(
+        self: &Arc<Self>,
+        (head, tape, place): (Parts, Tape, Place),
+        repeat: Repeat,
+        refusal: impl Future<Output = Option<Reply>> + Send + 'static,
+    ) -> Awaited {
+        let (gateway, began, (teller, told)) = (self.clone(), Instant::now(), Teller::new());
         let storing = async move {
-            let write = async {
-                let Some(refusal) = refusal.await else {
-                    return gateway.writer.write(&head, &tape, &place).await;
-                };
-                place.await_connection().await;
-                refusal
+            let (writer, head, tape, teller) = (&gateway.writer, &head, &tape, &teller);
+            let write = Write { writer, head, tape, place: &place, teller };
+            let written = async {
+                if let Some(refusal) = refusal.await {
+                    place.await_connection().await;
+                    return (Fate::Refused, refusal);
+                } else if repeat != Repeat::UntilJudged {
+                    return Box::pin(gateway.run_once(&write)).await;
+                }
+                place.await_backlog().await;
+                Box::pin(write.run(repeat, place.await_turn())).await
             };
-            let reply = tokio::select! {
-                reply = write => reply,
-                reply = tape.cut() => reply,
+            // No attempt can have played a tape to its end that is cut.
+            let (fate, reply) = tokio::select! {
+                biased;
+                settled = written => settled,
+                reply = tape.cut() => (Fate::Refused, reply),
             };
-            gateway.count(place.path(), &reply);
+            if repeat == Repeat::UntilJudged || !reply.status.is_success() {
+                gateway.count(place.path(), &reply);
+            }
             gateway.metrics.count(&head.method, reply.status, began.elapsed());
-            reply.map(download::whole)
+            place.settle(fate);
+            teller.tell(reply.map(download::whole));
         };
-        // The loops' threads must outlast a panic, which drops the sender.
-        let (answer, stored) = oneshot::channel();
-        let storing = AssertUnwindSafe(storing.map(|reply| _ = answer.send(reply)));
-        tokio::spawn(hosted(storing.catch_unwind().map(drop)));
+        // The loops' threads must outlast a panic, which drops the teller.
+        tokio::spawn(hosted(AssertUnwindSafe(storing).catch_unwind().map(drop)));
         let panicked = |_| Reply::unavailable("the front has failed").map(download::whole);
-        (recorder, stored.map(move |reply| reply.unwrap_or_else(panicked)).boxed())
+        told.map(move |reply| reply.unwrap_or_else(panicked)).boxed()
+    }
+
+    /// A call-off may have to outlast an outage. The client need not wait for it, if the spool has room for the write.
+    async fn run_once(&self, write: &Write<'_>) -> (Fate, Reply) {
+        let dismiss = async {
+            write.tape.doubted().await;
+            let room = self.spool.room(false);
+            room.grow_to(WRITE_BYTES + write.tape.held_bytes(), Standing::Unproven).await;
+            write
+                .teller
+                .tell(Reply::unavailable("no server has completed it").map(download::whole));
+            future::pending().await
+        };
+        tokio::select! {
+            biased;
+            settled = write.run(Repeat::Once, async {}) => settled,
+            never = dismiss => never,
+        }
     }
 
     /// Waits for as long as a client may be silent. An encoder that is held back on one connection falls
@@ -258,15 +293,38 @@ impl Gateway {
         }
     }
 
-    /// Passes on a request that is not spooled. It ends if nobody waits for its answer.
-    pub fn pass(self: &Arc<Self>, head: Parts, place: Option<Place>) -> (Recorder, Awaited) {
-        let recorder = Recorder::new(None);
-        let (tape, servers) = (recorder.tape().clone(), self.servers.clone());
+    /// Passes on a request that is not spooled. Unless it has a place, it ends if nobody waits for its answer.
+    pub async fn pass(
+        self: &Arc<Self>,
+        head: Parts,
+        turn: Turn,
+        last: &mut Predecessors,
+    ) -> (Recorder, Awaited) {
+        let mut recorder = Recorder::new(None);
+        let tape = recorder.tape().clone();
+        if !head.method.is_safe() {
+            // Later writes must wait for it from now on.
+            if !http1::has_body(&head.headers) {
+                recorder.push(Bytes::new(), true);
+            }
+            if let Some(place) = self.await_earlier_writes((&head, &tape), turn, last).await {
+                return (
+                    recorder,
+                    self.carry_out((head, tape, place), Repeat::Once, async { None }),
+                );
+            }
+        }
+        let servers = self.servers.clone();
         let repeat = if head.method.is_safe() { Repeat::Freely } else { Repeat::IfUnsent };
         let (gateway, began) = (self.clone(), Instant::now());
         let reply = async move {
-            let reply = Delivery::new(&servers, &head, &tape, repeat).run().await;
-            drop(place);
+            let mut delivery = Delivery::new(&servers, (&head, &tape), repeat, None);
+            let reply = tokio::select! {
+                biased;
+                reply = tape.cut() => reply.map(Body::Whole),
+                settled = delivery.run(async {}) => settled.reply,
+            };
+            drop(delivery);
             gateway.metrics.count(&head.method, reply.status, began.elapsed());
             match &reply {
                 Reply { status, body: Body::Whole(body), .. }

@@ -5,11 +5,15 @@
 //! sender, and it is never too old, however long its upload or an outage lasts.
 
 use std::collections::{BTreeSet, HashMap};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::SystemTime;
 
 use http::HeaderValue;
 use http::request::Parts;
 use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+use shardwright_api::ONCE_HEADER;
+use shardwright_s3::proxying::WRITE_ID_HEADER;
 
 use crate::credentials;
 
@@ -51,6 +55,30 @@ pub struct Slot<'a> {
     number: usize,
     /// The time in its latest id.
     dated_ms: u64,
+}
+
+/// What tells a front from others, and outlasts its restart. The servers order a playlist's versions by their dates if those
+/// come under one name, so two clocks must not share it. Machines from one image share all but their addresses.
+pub fn name_of(port: SocketAddr, servers: &[String]) -> String {
+    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+    let machine = ["/proc/sys/kernel/hostname", "/etc/machine-id"].map(read);
+    let address = servers.iter().find_map(|it| own_address_towards(it));
+    let hash = Sha256::digest(format!("{machine:?} {address:?} {port}"));
+    format!("front@{:x}", u128::from_be_bytes(*hash.first_chunk().expect("it has 32 bytes")))
+}
+
+/// This sends nothing, and looks no name up.
+fn own_address_towards(server: &str) -> Option<IpAddr> {
+    let server: SocketAddr = server.rsplit("://").next()?.trim_end_matches('/').parse().ok()?;
+    let any: IpAddr =
+        if server.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0)).ok()?;
+    Some(socket.connect(server).and_then(|()| socket.local_addr()).ok()?.ip())
+}
+
+/// Whether the client has given a write its id, and may be repeating it under that.
+pub fn has_own_id(head: &Parts) -> bool {
+    [ONCE_HEADER, WRITE_ID_HEADER].iter().any(|&it| head.headers.contains_key(it))
 }
 
 impl Sender {

@@ -1,26 +1,72 @@
-//! What steering is told of a request, and of its answers.
+//! What a request's head says of how it may be sent, and what its answers say.
 
 use http::request::Parts;
 use http::{Method, StatusCode};
+use rand::Rng;
 use shardwright_api::{Ask, Refusal, STEERING_HEADER};
 use shardwright_s3::proxying::asks_to_wait;
 use shardwright_steering::{Errand, Job, Kind, Outcome, Steering};
 
-use crate::attempt::Repeat;
+use crate::course::Repeat;
+use crate::outside::rng;
+use crate::presence::Signer;
 use crate::reply::Reply;
+use crate::{credentials, http1, ids};
 
-pub fn errand_of(steering: &Steering, head: &Parts, repeat: Repeat) -> Errand {
-    let mut errand = Errand::new(steering, job_of(head, repeat));
-    // Its client is timing it, and may send it to another front too.
-    if head.headers.get(STEERING_HEADER).is_some_and(|it| Ask::parse(it.as_bytes()).is_prompt()) {
-        errand.insist_on_prompt();
+pub struct Terms {
+    job: Job,
+    pub repeat: Repeat,
+    /// Its client is timing it, and may send it to another front too.
+    pub must_be_prompt: bool,
+    pub is_playlist: bool,
+    pub has_body: bool,
+    pub may_be_long: bool,
+    pub can_be_proven: bool,
+    /// It is signed, and its client has given it its id. Such a client calls it off itself.
+    pub has_own_id: bool,
+    pub may_renew_id: bool,
+    /// A call-off's answer lacks that.
+    pub awaits_etag: bool,
+    pub is_s3_clients: bool,
+    /// Its pauses are so much of the usual ones, so that requests that have failed together part.
+    pub jitter: f64,
+}
+
+impl Terms {
+    pub fn of(head: &Parts, repeat: Repeat, is_playlist: bool) -> Terms {
+        let (signer, has) = (head.extensions.get::<Signer>(), |it| head.headers.contains_key(it));
+        let has_body = http1::has_body(&head.headers);
+        let ask = head.headers.get(STEERING_HEADER).map(|it| Ask::parse(it.as_bytes()));
+        let has_own_id = repeat.has_id() && ids::has_own_id(head);
+        let is_spooled = repeat == Repeat::UntilJudged;
+        Terms {
+            job: job_of(head, repeat),
+            repeat,
+            must_be_prompt: ask.is_some_and(Ask::is_prompt),
+            is_playlist,
+            has_body,
+            may_be_long: has_body && !is_playlist,
+            can_be_proven: has_body && credentials::can_be_proven(head),
+            has_own_id: signer.is_some() && has_own_id,
+            may_renew_id: is_spooled && !is_playlist && !has_own_id,
+            awaits_etag: signer.is_some() || !is_spooled,
+            is_s3_clients: is_spooled && has("x-amz-content-sha256"),
+            jitter: rng().random_range(0.5..1.0),
+        }
     }
-    errand
+
+    pub fn errand(&self, steering: &Steering) -> Errand {
+        let mut errand = Errand::new(steering, self.job);
+        if self.must_be_prompt {
+            errand.insist_on_prompt();
+        }
+        errand
+    }
 }
 
 fn job_of(head: &Parts, repeat: Repeat) -> Job {
     let (path, query) = (head.uri.path(), head.uri.query());
-    let declared = || crate::http1::declared_bytes(&head.headers);
+    let declared = || http1::declared_bytes(&head.headers);
     // A path of one name is a bucket's, or a key's if the host names the bucket.
     let is_object = || {
         let has_two_names = path.trim_matches('/').contains('/');
@@ -37,9 +83,10 @@ fn job_of(head: &Parts, repeat: Repeat) -> Job {
     Job::new(path, kind)
 }
 
-/// What an answer says of a request that may be repeated.
+/// What an answer says of its request.
 pub fn outcome_of(reply: &Reply, repeat: Repeat) -> Outcome {
     match is_transient(reply) {
+        _ if repeat == Repeat::IfUnsent => Outcome::Final,
         true if reply.status.is_server_error() && !is_slow_down(reply) => Outcome::Unknown,
         true => Outcome::Declined,
         false if repeat == Repeat::Freely || reply.status.is_success() || reply.is_settled() => {

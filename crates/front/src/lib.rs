@@ -6,17 +6,19 @@
 //! 1. `conversation` reads requests as fast as they come, and answers them in order.
 //! 2. A body is recorded on a `tape`, whose memory comes from the `spool`.
 //! 3. `order` holds a write's end back until those that must precede it are stored.
-//! 4. `delivery` plays the tape to one of the `servers` while it is still being recorded, and to
-//!    others if that one fails. The `writer` gives all copies one write id, so only one takes effect.
+//! 4. Its `course` says when it is sent, and when it is settled. `delivery` plays the tape to one of the `servers` while it
+//!    is still being recorded, and to others if that one fails. All copies have one write id, so only one takes effect.
 //!
 //! The front checks no credential: each request keeps its own, and the servers judge it. Until they
 //! have, a write gets little memory (`credentials`).
 
 mod attempt;
 mod conversation;
+mod course;
 mod credentials;
 mod delivery;
 mod download;
+mod flaws;
 mod gateway;
 mod http1;
 mod ids;
@@ -24,13 +26,17 @@ mod jobs;
 mod metrics;
 mod mpd;
 mod order;
+mod outside;
 mod presence;
 mod recording;
 mod reply;
 mod servers;
+#[cfg(test)]
+mod simulation;
 mod spool;
 mod tape;
 mod uplink;
+mod watched;
 mod writer;
 
 use std::io;
@@ -57,8 +63,6 @@ const STOP_NOTICE: Duration = Duration::from_millis(500);
 
 /// The settings of a front.
 pub struct Options {
-    /// What tells this front from others. It is one word, and outlasts a restart.
-    pub name: String,
     /// The servers' addresses, as the operator lists them. It is asked again every second.
     pub listing: Addresses,
     /// How to reach the servers. Its key is used only to ask for their status, and may be empty.
@@ -80,10 +84,11 @@ pub async fn serve(
     options: Options,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let Options { name, listing, config, domains, spool_bytes, connections, https } = options;
+    let Options { listing, config, domains, spool_bytes, connections, https } = options;
     let servers = Arc::new(Servers::new(config));
     let listed = listing()?;
     servers.set(&listed, &[]).map_err(io::Error::other)?;
+    let name = ids::name_of(listener.local_addr()?, &listed);
     let following = tokio::spawn(membership::follow(servers.clone(), listing, listed));
     let gateway = Arc::new(Gateway::new(name, domains, servers, spool_bytes));
     let limits = Limits { connections, last_request_wait: LAST_REQUEST_WAIT, ..Limits::default() };
@@ -110,9 +115,10 @@ mod tests {
     use std::net::TcpStream;
 
     use shardwright_s3::proxying::{Arrivals, CloseSignal, Host, Link};
-    use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, join, split};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex, join, split};
 
     use super::*;
+    use crate::conversation::Duplex;
 
     /// A front that has not got round to reading more than a connection's first bytes.
     struct Behind(Conversations, u64);
@@ -124,15 +130,12 @@ mod tests {
 
         fn begin_closing(&self) {}
 
-        async fn converse<S>(
+        async fn converse<S: Duplex>(
             &self,
             stream: S,
             link: Link<'_>,
             close: &mut CloseSignal,
-        ) -> io::Result<()>
-        where
-            S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        {
+        ) -> io::Result<()> {
             let ((input, output), (never, _open)) = (split(stream), duplex(1));
             self.0.converse(join(input.take(self.1).chain(never), output), link, close).await
         }
@@ -173,7 +176,6 @@ mod tests {
         let paths = ["/shardwright/front", "/shardwright/health"];
         let answers = tokio::task::spawn_blocking(move || paths.map(ask));
         let options = Options {
-            name: "front".into(),
             listing: Arc::new(move || Ok(vec![listed.to_string()])),
             config: Config::new("", ""),
             domains: Vec::new(),

@@ -10,7 +10,7 @@
 //!
 //! A segment waits only for earlier segments, and a playlist only for segments and earlier playlists,
 //! so there is no cycle. No wait has a deadline: an earlier write whose client has fallen silent is cut,
-//! and so never takes effect.
+//! and so never takes effect. That is soon if a whole write of its key is stored in its stead.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -18,8 +18,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_s3::proxying::{Arrivals, ObjectWrite, Scope, Turn, is_playlist, whole_files};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::course::Fate;
+use crate::flaws::Flaw;
 use crate::mpd;
 use crate::presence::Signer;
 use crate::tape::Tape;
@@ -28,6 +30,8 @@ use crate::tape::Tape;
 const COUNT_SHIFT: u32 = 20;
 /// Writes that came within this time may have been sent in any order, and are no backlog to each other.
 const TOGETHER: Duration = Duration::from_secs(1);
+/// Silence is counted in these. A whole write passes the earlier ones of its key that have been idle for one.
+pub const SILENCE_PERIOD: Duration = Duration::from_secs(5);
 /// A segment looks for a backlog among so many writes.
 const MAX_SEARCHED: usize = 1024;
 
@@ -68,7 +72,7 @@ impl Predecessors {
     }
 }
 
-/// One write's place in the order. Dropping it settles the write.
+/// One write's place in the order. It is given up with [`Place::settle`], or by a panic.
 pub struct Place {
     order: Arc<Order>,
     name: Name,
@@ -77,6 +81,9 @@ pub struct Place {
     tape: Tape,
     is_checkable: bool,
     on_connection: Vec<Tape>,
+    /// The idle writes of its key that it has passed.
+    passed: Mutex<Vec<Tape>>,
+    fate: Fate,
 }
 
 impl Order {
@@ -97,6 +104,7 @@ impl Order {
         let on_connection = on_connection.into_iter().flatten().collect();
         let name = (write.sender, write.path, last.count);
         let entered_at = Instant::now();
+        tape.note_placed();
         let entry = Entry {
             tape: tape.clone(),
             entered_at,
@@ -114,6 +122,8 @@ impl Order {
             tape: tape.clone(),
             is_checkable,
             on_connection,
+            passed: Mutex::default(),
+            fate: Fate::Unknowable,
         }
     }
 
@@ -135,22 +145,20 @@ impl Order {
                 .filter(|(_, it)| it.is_checkable || it.tape.is_whole())
                 .filter(|(_, it)| it.signer.as_ref().is_none_or(Signer::has_left))
                 .collect(),
-            Scope::Bucket { sender: Some(sender), prefix } => of(*sender, prefix)
+            Scope::Bucket { sender: Some(sender), prefix, .. } => of(*sender, prefix)
                 .take_while(|(name, _)| name.1.starts_with(prefix))
                 .filter(|(_, it)| is_left(it))
                 .collect(),
-            Scope::Bucket { sender: None, prefix } => writes
+            Scope::Bucket { sender: None, prefix, .. } => writes
                 .iter()
                 .filter(|(name, it)| {
                     it.signer.is_some() && name.1.starts_with(prefix) && is_left(it)
                 })
                 .collect(),
         };
-        found
-            .into_iter()
-            .filter(|(name, _)| name.2 < before)
-            .map(|(_, it)| it.tape.clone())
-            .collect()
+        let found = found.into_iter().filter(|(name, _)| name.2 < before).map(|(_, it)| &it.tape);
+        let batches = own.into_iter().flat_map(|own| batches_in_doubt(&writes, &own.name));
+        found.chain(batches).cloned().collect()
     }
 
     pub fn count_writes(&self) -> usize {
@@ -159,7 +167,8 @@ impl Order {
 
     /// Waits until there are no writes.
     pub async fn emptied(&self) {
-        let any = || self.writes.lock().values().next().map(|entry| entry.tape.clone());
+        let counts = |it: &&Entry| !Flaw::StopBeforeTheWaiting.is_planted() || it.tape.can_end();
+        let any = || self.writes.lock().values().find(counts).map(|entry| entry.tape.clone());
         while let Some(tape) = any() {
             tape.settled().await;
         }
@@ -167,6 +176,11 @@ impl Order {
 }
 
 impl Place {
+    /// Frees its key.
+    pub fn settle(mut self, fate: Fate) {
+        self.fate = fate;
+    }
+
     pub fn sender(&self) -> &[u8; 32] {
         &self.name.0
     }
@@ -211,10 +225,17 @@ impl Place {
 
     /// Waits until the write may take effect.
     pub async fn await_turn(&self) {
+        if Flaw::ReserveBeforeTurn.is_planted() {
+            self.tape.allow_reserve();
+        }
         self.order.arrivals.read_before(self.turn.before).await;
         self.await_connection().await;
-        while let Some(tape) = self.earlier_version() {
-            tape.settled().await;
+        while let Some(tape) = self.earlier_write() {
+            tokio::select! {
+                biased;
+                () = tape.settled() => {}
+                () = Box::pin(self.pass_idle_ones()) => {}
+            }
         }
         if !is_playlist(self.path()) || !self.is_checkable {
             return;
@@ -248,9 +269,25 @@ impl Place {
         oldest.is_some_and(|tape| tape.awaits_client())
     }
 
-    /// The latest write to this key that has a lower count.
-    fn earlier_version(&self) -> Option<Tape> {
-        self.earlier_versions(&self.order.writes.lock()).next_back().cloned()
+    /// The latest write to this key that has a lower count and has not been passed, or else a batch that may undo it.
+    fn earlier_write(&self) -> Option<Tape> {
+        let (writes, passed) = (self.order.writes.lock(), self.passed.lock());
+        let latest = self.earlier_versions(&writes).rfind(|it| !passed.contains(it));
+        latest.or_else(|| batches_in_doubt(&writes, &self.name).next()).cloned()
+    }
+
+    /// Waits until it is whole, and all the earlier writes of its key are idle. Their clients may be dead.
+    async fn pass_idle_ones(&self) {
+        self.tape.whole().await;
+        loop {
+            sleep(SILENCE_PERIOD).await;
+            let (writes, mut passed) = (self.order.writes.lock(), self.passed.lock());
+            let earlier = || self.earlier_versions(&writes).filter(|it| !passed.contains(it));
+            if earlier().all(|it| it.is_idle_for(SILENCE_PERIOD)) {
+                let more = Vec::from_iter(earlier().filter(|it| it.let_pass()).cloned());
+                return passed.extend(more);
+            }
+        }
     }
 
     fn earlier_versions<'a>(
@@ -287,9 +324,25 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
+        let may_be_stored = matches!(self.fate, Fate::Stored | Fate::Unknowable);
+        self.passed.get_mut().iter().for_each(|tape| tape.note_passed(may_be_stored));
         self.order.writes.lock().remove(&self.name);
         self.tape.settle();
     }
+}
+
+/// The earlier batches of deletes in a write's bucket whose clients have left, or have been told that they failed.
+/// They have the bucket's path, since their keys are in their bodies.
+fn batches_in_doubt<'a>(
+    writes: &'a BTreeMap<Name, Entry>,
+    (sender, path, count): &Name,
+) -> impl Iterator<Item = &'a Tape> + use<'a> {
+    let bucket = path.match_indices('/').nth(1).map_or("", |(at, _)| &path[..=at]);
+    let name = |count| (*sender, bucket.to_owned(), count);
+    let has_left =
+        |it: &Entry| it.tape.is_whole() && it.signer.as_ref().is_some_and(Signer::has_left);
+    let batches = writes.range(name(0)..name(*count)).map(|(_, entry)| entry);
+    batches.filter(move |it| it.tape.is_doubted() || has_left(it)).map(|it| &it.tape)
 }
 
 struct Neighbour {

@@ -9,11 +9,11 @@
 use std::sync::{Arc, OnceLock};
 
 use http::request::Parts;
-use shardwright_api::ONCE_HEADER;
-use shardwright_s3::proxying::{GRACE, Peer, WRITE_ID_HEADER};
+use shardwright_s3::proxying::GRACE;
 use tokio::time::Instant;
 
-use crate::credentials;
+use crate::outside::Peer;
+use crate::{course, credentials};
 
 /// A connection's client. It has left once this is dropped.
 pub struct Presence(Arc<Client>);
@@ -28,8 +28,6 @@ struct Client {
 #[derive(Clone)]
 pub struct Signer {
     client: Arc<Client>,
-    /// The client gave the write its id, and may be repeating it under that.
-    pub has_own_id: bool,
 }
 
 impl Client {
@@ -47,9 +45,12 @@ impl Signer {
         self.client.left_at().is_some()
     }
 
-    /// Whether it may have left so long ago that it has gone on to other writes.
-    pub fn is_long_gone(&self) -> bool {
-        self.client.left_at().is_some_and(|at| at.elapsed() > GRACE)
+    pub fn client(&self) -> course::Client {
+        match self.client.left_at() {
+            None => course::Client::Waits,
+            Some(at) if at.elapsed() <= GRACE => course::Client::JustLeft,
+            Some(_) => course::Client::LongGone,
+        }
     }
 
     /// Whether its last bytes have lain unread for that long.
@@ -59,15 +60,13 @@ impl Signer {
 }
 
 impl Presence {
-    pub fn of(peer: Peer) -> Presence {
-        Presence(Arc::new(Client { peer, left_at: OnceLock::new() }))
+    pub fn of(peer: impl Into<Peer>) -> Presence {
+        Presence(Arc::new(Client { peer: peer.into(), left_at: OnceLock::new() }))
     }
 
     /// Gives a write its [`Signer`], unless it is an encoder's.
     pub fn attend(&self, head: &mut Parts) -> Option<Signer> {
-        let has_own_id =
-            [ONCE_HEADER, WRITE_ID_HEADER].iter().any(|&it| head.headers.contains_key(it));
-        let signer = Signer { client: self.0.clone(), has_own_id };
+        let signer = Signer { client: self.0.clone() };
         (!credentials::is_encoders(head)).then_some(signer).inspect(|it| {
             head.extensions.insert(it.clone());
         })
@@ -82,9 +81,4 @@ impl Drop for Presence {
     fn drop(&mut self) {
         self.note_leaving();
     }
-}
-
-/// A write's signer, if that has left.
-pub fn departed_signer(head: &Parts) -> Option<&Signer> {
-    head.extensions.get().filter(|it: &&Signer| it.has_left())
 }

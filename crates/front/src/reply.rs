@@ -1,10 +1,31 @@
 //! An answer on its way to a client: a server's, or the front's own.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, StatusCode};
+use parking_lot::Mutex;
 use quick_xml::escape::escape;
 use shardwright_api::{REFERRAL_HEADER, Referral, Refusal, SETTLED_HEADER, STEERING_HEADER};
+use tokio::sync::oneshot;
+
+use crate::attempt::Pieces;
+
+/// The way to the client of a write that goes on without it. The first answer counts.
+#[derive(Clone)]
+pub struct Teller(Arc<Mutex<Option<oneshot::Sender<Reply<Pieces>>>>>);
+
+impl Teller {
+    pub fn new() -> (Teller, oneshot::Receiver<Reply<Pieces>>) {
+        let (sender, told) = oneshot::channel();
+        (Teller(Arc::new(Some(sender).into())), told)
+    }
+
+    pub fn tell(&self, reply: Reply<Pieces>) {
+        _ = self.0.lock().take().map(|sender| sender.send(reply));
+    }
+}
 
 pub struct Reply<B = Bytes> {
     pub status: StatusCode,
@@ -47,6 +68,10 @@ impl Reply {
     /// A signed write has not been sent.
     pub fn forsaken() -> Reply {
         Reply::unavailable("its client left before its turn")
+    }
+
+    pub fn conflict(why: &str) -> Reply {
+        Reply::error(StatusCode::CONFLICT, "OperationAborted", why)
     }
 
     /// A write has been called off, and will never take effect.

@@ -5,16 +5,18 @@
 //! asks nobody, however large the cluster is.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use shardwright_client::membership::{self, Reported};
-use shardwright_client::{Config, Endpoint, Error, RepeatBudget, routing};
+use shardwright_client::{Config, Error, RepeatBudget, routing};
 use shardwright_steering::{Errand, Gauge, Job, Kind, Steering, Trip, are_overloaded};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::course::Sighting;
+use crate::outside::Endpoint;
 use crate::uplink::Uplink;
 
 /// A server that has not answered a health check for this long is silent, unless the [`Uplink`] is to blame.
@@ -32,8 +34,9 @@ const TRUSTED_FOR: Duration = Duration::from_millis(250);
 /// A server has recovered once it has been healthy for this long.
 const RECOVERY: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
+    #[default]
     Good,
     /// It says that it cannot serve, as all do in an election.
     Unready,
@@ -60,13 +63,13 @@ pub struct Servers {
     pub config: Config,
     pub budget: RepeatBudget,
     pub steering: Steering,
-    /// How many slow writes have lately been answered before their copies.
-    pub vain_copies: Mutex<u32>,
+    /// The longest that a stored segment has lately waited for its answer. On a narrow link its bytes lie in the kernel meanwhile.
+    usual_stall_ms: AtomicU64,
     members: RwLock<Members>,
     uplink: Arc<Uplink>,
 }
 
-type Offers<'a, 'b> = std::iter::Copied<std::slice::Iter<'a, (usize, &'b Arc<Gauge>)>>;
+pub type Offers<'a, 'b> = std::iter::Copied<std::slice::Iter<'a, (usize, &'b Arc<Gauge>)>>;
 
 struct Members {
     /// The preferred ones come first.
@@ -84,7 +87,7 @@ impl Servers {
             config,
             budget,
             steering: routing::new_steering(),
-            vain_copies: Mutex::default(),
+            usual_stall_ms: 0.into(),
             members,
             uplink: Arc::default(),
         }
@@ -117,7 +120,7 @@ impl Servers {
         &self,
         worst: Health,
         is_allowed: impl Fn(&Arc<Server>) -> bool,
-        pick: impl FnOnce(Offers) -> Option<Trip>,
+        pick: impl FnOnce((Health, Offers)) -> Option<Trip>,
     ) -> Option<(Arc<Server>, Trip)> {
         let Members { servers, preferred } = &*self.members.read();
         let all = servers.len();
@@ -132,15 +135,16 @@ impl Servers {
             let usable = numbered.filter(|(_, it)| it.health() == health && is_allowed(it));
             Vec::from_iter(usable.map(|(index, server)| (index, &server.gauge)))
         };
-        let mut tiers = tiers.into_iter().filter(|&(health, _)| health <= worst).map(usable);
-        let trip = pick(tiers.find(|it| !it.is_empty())?.iter().copied())?;
+        let tiers = tiers.into_iter().filter(|&(health, _)| health <= worst);
+        let (health, offers) = tiers.map(|it| (it.0, usable(it))).find(|it| !it.1.is_empty())?;
+        let trip = pick((health, offers.iter().copied()))?;
         Some((servers[trip.server()].1.clone(), trip))
     }
 
     /// The healthiest server that is no worse than `worst`. Among equals this word decides.
     fn any(&self, word: &str, worst: Health) -> Option<Arc<Server>> {
         let mut errand = Errand::new(&self.steering, Job::new(word, Kind::Other));
-        Some(self.choose(worst, |_| true, |offers| errand.begin(offers))?.0)
+        Some(self.choose(worst, |_| true, |(_, offers)| errand.begin(offers))?.0)
     }
 
     /// Has bodies wait to be asked for. It strains the budget too, unless most servers still have room.
@@ -151,6 +155,15 @@ impl Servers {
         if are_overloaded(&self.steering, usable.map(|(_, server)| &server.gauge)) {
             self.budget.note_strain();
         }
+    }
+
+    pub fn usual_stall(&self) -> Duration {
+        Duration::from_millis(self.usual_stall_ms.load(Ordering::Relaxed))
+    }
+
+    pub fn note_stall(&self, stall: Duration) {
+        let faded = self.usual_stall_ms.load(Ordering::Relaxed) * 7 / 8;
+        self.usual_stall_ms.store(faded.max(stall.as_millis() as u64), Ordering::Relaxed);
     }
 
     pub fn count(&self, health: Health) -> usize {
@@ -224,18 +237,22 @@ impl Server {
         health == Health::Silent && since.elapsed() >= time
     }
 
-    pub fn is_late(&self) -> bool {
-        self.is_late.load(Ordering::Relaxed)
+    /// What is known of it, for an attempt that began at this time. It is checked, so a later look may show more.
+    pub fn look(self: &Arc<Self>, began: Instant) -> Sighting {
+        self.watch();
+        let (health, since) = *self.health.lock();
+        Sighting {
+            health,
+            silent_for: if health == Health::Silent { since.elapsed() } else { Duration::ZERO },
+            is_late: self.is_late.load(Ordering::Relaxed),
+            is_sound: self.is_sound(),
+            had_recovered: self.failed_at.lock().is_none_or(|at| at + RECOVERY <= began),
+        }
     }
 
     /// Whether it has just passed a health check, and has failed none lately.
     pub fn is_sound(&self) -> bool {
         is_within(&self.passed_at, TRUSTED_FOR) && !is_within(&self.failed_at, RECOVERY)
-    }
-
-    /// Whether it had recovered from its last failed health check by then.
-    pub fn had_recovered_by(&self, time: Instant) -> bool {
-        self.failed_at.lock().is_none_or(|at| at + RECOVERY <= time)
     }
 
     pub fn note_answer(&self) {

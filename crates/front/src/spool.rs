@@ -246,6 +246,10 @@ impl Room {
         largest.is_some_and(|(_, number)| number == self.number)
     }
 
+    pub fn is_spool_full(&self) -> bool {
+        self.spool.held_back() > 0
+    }
+
     pub fn is_spool_jammed(&self) -> bool {
         self.spool.ledger.lock().is_jammed()
     }

@@ -10,14 +10,17 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, stream};
-use tokio::sync::watch;
+use shardwright_steering::Moment;
 use tokio::time::Instant;
 
+use crate::course::{Client, Facts};
 use crate::reply::Reply;
 use crate::spool::{JAM, Room, Standing};
+use crate::watched::Watched;
 
 /// What a piece costs beside its bytes.
 const PIECE_BYTES: usize = 64;
@@ -25,7 +28,13 @@ const PIECE_BYTES: usize = 64;
 const PASSING_BYTES: usize = 256 << 10;
 
 #[derive(Clone)]
-pub struct Tape(Arc<watch::Sender<State>>);
+pub struct Tape(Arc<Watched<State>>);
+
+impl PartialEq for Tape {
+    fn eq(&self, other: &Tape) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
 
 /// How many pieces an attempt has played. Its playing fails once this has been dropped, so an attempt
 /// that is given up before its end can never take effect.
@@ -39,6 +48,8 @@ enum End {
     Cut,
     /// It counts as cut, since its client has given it up.
     Forsaken,
+    /// The same, since a later write of its key has passed it.
+    Overtaken,
 }
 
 struct State {
@@ -60,8 +71,12 @@ struct State {
     is_proven: bool,
     may_use_reserve: bool,
     has_turn: bool,
-    /// The earlier write that it waits for is waiting for its client, who may be blocked on this one.
-    is_blocking: bool,
+    /// So many later writes of its key have passed it, and it cannot end while they are under way.
+    passers: usize,
+    /// It is being called off.
+    is_doubted: bool,
+    /// It has a place in the order, which settles it.
+    has_place: bool,
     end: Option<End>,
     /// The request has its answer, so no attempt needs the bytes.
     is_settled: bool,
@@ -94,11 +109,11 @@ impl State {
     }
 
     fn can_end(&self) -> bool {
-        self.has_turn && self.end == Some(End::Whole)
+        self.has_turn && self.passers == 0 && self.end == Some(End::Whole)
     }
 
     fn is_cut(&self) -> bool {
-        matches!(self.end, Some(End::Cut | End::Forsaken))
+        self.end.is_some_and(|end| end != End::Whole)
     }
 
     fn note_progress(&mut self) {
@@ -117,8 +132,8 @@ impl State {
         match self.end {
             _ if self.is_settled => false,
             None => at >= recorded,
-            Some(End::Whole) => !self.has_turn && at + 1 >= recorded,
-            Some(End::Cut | End::Forsaken) => false,
+            Some(End::Whole) => !self.can_end() && at + 1 >= recorded,
+            Some(_) => false,
         }
     }
 }
@@ -142,12 +157,14 @@ impl Recorder {
             is_proven: false,
             may_use_reserve: false,
             has_turn: room.is_none(),
-            is_blocking: false,
+            passers: 0,
+            is_doubted: false,
+            has_place: false,
             end: None,
             is_settled: false,
             room: room.map(Arc::new),
         };
-        Recorder(Tape(Arc::new(watch::Sender::new(state))))
+        Recorder(Tape(Arc::new(Watched::new(state))))
     }
 
     pub fn tape(&self) -> &Tape {
@@ -156,14 +173,14 @@ impl Recorder {
 
     /// Counts the memory that the request takes beside its body.
     pub fn charge(&mut self, bytes: usize) {
-        self.0.0.send_modify(|state| state.head_bytes += bytes);
+        self.0.0.lock().head_bytes += bytes;
     }
 
     /// Adds a piece. If the body has a declared length, a server may store it as soon as it has the
     /// last piece, so that piece must make the tape whole in the same step.
     pub fn push(&mut self, piece: Bytes, is_last: bool) {
-        self.0.0.send_modify(|state| {
-            if !state.is_settled {
+        self.0.0.change(|state| {
+            if !state.is_settled && !state.is_cut() {
                 if !piece.is_empty() {
                     state.body_bytes += piece.len();
                     state.pieces.push_back(piece);
@@ -176,14 +193,14 @@ impl Recorder {
     }
 
     pub fn forsake(self) {
-        self.0.0.send_modify(|state| state.end = Some(End::Forsaken));
+        self.0.0.change(|state| _ = state.end.get_or_insert(End::Forsaken));
     }
 
     /// Waits until there is room for what the tape holds, so that more may be read from its client.
     pub async fn await_room(&mut self) {
         let tape = &self.0;
         let need = || {
-            let state = tape.0.borrow();
+            let state = tape.0.lock();
             Some((state.room.clone()?, state.held_bytes(), state.standing()))
         };
         while let Some((room, bytes, standing)) = need() {
@@ -198,7 +215,7 @@ impl Recorder {
             }
         }
         let fits = |state: &State| state.pieces.is_empty() || !state.is_too_large();
-        while !fits(&tape.0.borrow()) {
+        while !fits(&tape.0.lock()) {
             tape.until(|state| fits(state) || state.can_drop()).await;
             tape.drop_played();
         }
@@ -207,17 +224,17 @@ impl Recorder {
 
 impl Drop for Recorder {
     fn drop(&mut self) {
-        self.0.0.send_modify(|state| _ = state.end.get_or_insert(End::Cut));
+        self.0.0.change(|state| _ = state.end.get_or_insert(End::Cut));
     }
 }
 
 impl Tape {
     async fn until(&self, holds: impl Fn(&State) -> bool) {
-        let _ = self.0.subscribe().wait_for(holds).await;
+        self.0.find(|state| holds(state).then_some(())).await
     }
 
     fn set_held_back(&self, is_held_back: bool) {
-        self.0.send_if_modified(|state| {
+        self.0.change_if(|state| {
             if state.is_held_back {
                 state.moved_at = Instant::now();
                 state.free_since = state.moved_at;
@@ -227,7 +244,7 @@ impl Tape {
     }
 
     fn drop_played(&self) {
-        self.0.send_modify(|state| {
+        self.0.change(|state| {
             while state.is_too_large()
                 && state.can_drop()
                 && let Some(piece) = state.pieces.pop_front()
@@ -241,18 +258,16 @@ impl Tape {
     /// The body from its start, as it arrives.
     pub fn play(&self, player: &Player) -> impl Stream<Item = io::Result<Bytes>> + Send + use<> {
         let player = Arc::downgrade(&player.0);
-        self.0.send_modify(|state| state.player = player.clone());
+        self.0.change(|state| state.player = player.clone());
         stream::try_unfold((self.clone(), player, 0), async |(tape, player, at)| {
-            let mut changes = tape.0.subscribe();
-            let piece = {
-                let state = changes.wait_for(|state| !state.must_wait_at(at)).await;
-                let state = state.expect("the tape is the sender");
+            let take = |state: &State| {
                 let is_over = state.is_settled || state.is_cut() || at < state.dropped;
                 let played = player.upgrade().filter(|_| !is_over);
                 played.ok_or(io::ErrorKind::UnexpectedEof)?.store(at + 1, Ordering::Relaxed);
-                state.pieces.get(at - state.dropped).cloned()
+                io::Result::Ok(state.pieces.get(at - state.dropped).cloned())
             };
-            tape.0.send_if_modified(|state| {
+            let piece = tape.0.find(|state| (!state.must_wait_at(at)).then(|| take(state))).await?;
+            tape.0.change_if(|state| {
                 state.moved_at = Instant::now();
                 state.room.is_none()
             });
@@ -262,11 +277,9 @@ impl Tape {
 
     /// Leaves the tape to an attempt at a healthy server, if it cannot keep its room. Says whether it has.
     pub fn leave_to(&self, player: &Player) -> bool {
-        let is_left = self.0.send_if_modified(|state| {
+        let is_left = self.0.change_if(|state| {
             let Some(room) = &state.room else { return false };
-            // Before its turn, its server might tire of waiting for its end.
             let is_left = state.end.is_none()
-                && (state.has_turn || state.is_blocking)
                 && (state.is_too_large()
                     || state.is_held_back && !state.is_proven
                     || room.offer(!state.has_turn && state.is_held_back));
@@ -285,7 +298,7 @@ impl Tape {
 
     /// Notes that a server has accepted the request's credential.
     pub fn prove(&self) {
-        self.0.send_modify(|state| {
+        self.0.change(|state| {
             state.is_proven = true;
             state.room.iter().for_each(|room| room.note_proven());
         });
@@ -293,11 +306,15 @@ impl Tape {
 
     /// Whether a body of this size can be kept whole, and so be sent again.
     pub fn can_keep(&self, bytes: u64) -> bool {
-        bytes <= self.0.borrow().limit_bytes() as u64
+        bytes <= self.0.lock().limit_bytes() as u64
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.0.lock().held_bytes()
     }
 
     pub fn is_proven(&self) -> bool {
-        self.0.borrow().is_proven
+        self.0.lock().is_proven
     }
 
     pub async fn proven(&self) {
@@ -311,110 +328,163 @@ impl Tape {
 
     /// Whether it is unfinished, and only its client has kept it so. That may go on for hours.
     pub fn awaits_client(&self) -> bool {
-        let state = self.0.borrow();
+        let state = self.0.lock();
         state.end.is_none() && !state.is_held_back && state.free_since.elapsed() >= JAM
     }
 
-    /// Notes whether an earlier write that it waits for [awaits its client](Tape::awaits_client).
-    pub fn set_blocking(&self, is_blocking: bool) {
-        self.0.send_if_modified(|state| {
-            state.is_blocking = is_blocking;
-            false
-        });
+    /// Whether it is unfinished, and nothing has come or been held back for so long.
+    pub fn is_idle_for(&self, time: Duration) -> bool {
+        let state = self.0.lock();
+        let is_short = state.room.as_ref().is_some_and(|room| room.is_spool_full());
+        state.end.is_none() && !is_short && state.moved_at.elapsed() >= time
     }
 
-    pub fn is_held_back(&self) -> bool {
-        self.0.borrow().is_held_back
+    /// Lets a later write of its key go first, unless it has ended. Says whether it has.
+    pub fn let_pass(&self) -> bool {
+        self.0.change_if(|state| {
+            state.passers += usize::from(state.end.is_none());
+            state.end.is_none()
+        })
     }
 
-    /// Lets it finish from the spool's reserve. No write that it waits for may need that.
-    pub fn allow_reserve(&self) {
-        self.0.send_modify(|state| state.may_use_reserve = true);
-    }
-
-    /// Lets attempts play it to its end.
-    pub fn give_turn(&self) {
-        self.0.send_modify(|state| {
-            state.has_turn = true;
-            state.may_use_reserve = true;
+    /// Notes that such a write is settled. If that `may_be_stored`, this one is cut.
+    pub fn note_passed(&self, may_be_stored: bool) {
+        self.0.change(|state| {
+            state.passers -= 1;
+            state.end = if may_be_stored { Some(End::Overtaken) } else { state.end };
             state.note_progress();
         });
     }
 
-    pub async fn turn(&self) {
-        self.until(|state| state.has_turn).await
+    pub fn note_doubt(&self) {
+        self.0.change_if(|state| !std::mem::replace(&mut state.is_doubted, true));
+    }
+
+    pub fn is_doubted(&self) -> bool {
+        self.0.lock().is_doubted
+    }
+
+    pub async fn doubted(&self) {
+        self.until(|state| state.is_doubted).await
+    }
+
+    /// Lets it finish from the spool's reserve. No write that it waits for may need that.
+    pub fn allow_reserve(&self) {
+        self.0.change(|state| state.may_use_reserve = true);
+    }
+
+    /// Lets attempts play it to its end.
+    pub fn give_turn(&self) {
+        self.0.change_if(|state| {
+            state.may_use_reserve = true;
+            let is_new = !std::mem::replace(&mut state.has_turn, true);
+            state.note_progress();
+            is_new
+        });
+    }
+
+    /// What it knows of its request.
+    pub fn facts(&self, now: Moment, client: Client) -> Facts {
+        let state = self.0.lock();
+        Facts {
+            now,
+            client,
+            usual_stall: Duration::ZERO,
+            follows_slow_client: false,
+            is_whole: state.end == Some(End::Whole),
+            can_end: state.can_end(),
+            has_start: state.dropped == 0,
+            has_room: state.room.is_some(),
+            is_held_back: state.is_held_back,
+            is_proven: state.is_proven,
+            bytes: state.body_bytes as u64,
+            still_for: state.moved_at.elapsed(),
+        }
     }
 
     pub fn has_turn(&self) -> bool {
-        self.0.borrow().has_turn
+        self.0.lock().has_turn
     }
 
     /// Whether an attempt may have played it to its end.
     pub fn can_end(&self) -> bool {
-        self.0.borrow().can_end()
+        self.0.lock().can_end()
     }
 
-    /// Waits until it [can end](Tape::can_end), and returns the size of the body.
-    pub async fn ready(&self) -> u64 {
-        self.until(State::can_end).await;
-        self.0.borrow().body_bytes as u64
+    /// Waits until it [can end](Tape::can_end).
+    pub async fn ready(&self) {
+        self.until(State::can_end).await
+    }
+
+    pub async fn whole(&self) {
+        self.until(|state| state.end == Some(End::Whole)).await
     }
 
     /// Whether it can stay in the spool as it is, with no attempt and no reserve.
     pub fn can_wait(&self) -> bool {
-        let state = self.0.borrow();
+        let state = self.0.lock();
         state.is_proven && !state.is_held_back
     }
 
     /// Whether it is unfinished, and may have to be left to one attempt.
     pub fn lacks_room(&self) -> bool {
-        let state = self.0.borrow();
+        let state = self.0.lock();
         let is_short = |room: &Arc<Room>| state.is_held_back || room.is_spool_jammed();
         state.end.is_none() && state.room.as_ref().is_some_and(is_short)
     }
 
-    pub fn has_room(&self) -> bool {
-        self.0.borrow().room.is_some()
-    }
-
-    /// Whether another attempt can begin.
+    /// Whether another attempt can play it.
     pub fn has_start(&self) -> bool {
-        self.0.borrow().dropped == 0
+        self.0.lock().dropped == 0
     }
 
     /// Whether any of the body has come.
     pub fn has_begun(&self) -> bool {
-        self.0.borrow().has_begun
+        self.0.lock().has_begun
     }
 
     pub fn is_whole(&self) -> bool {
-        self.0.borrow().end == Some(End::Whole)
+        self.0.lock().end == Some(End::Whole)
     }
 
     /// When a piece was last recorded or played.
     pub fn moved_at(&self) -> Instant {
-        self.0.borrow().moved_at
+        self.0.lock().moved_at
     }
 
     /// Waits for the whole body, and returns it. One that is cut or too large is returned in part.
     pub async fn text(&self) -> String {
         self.until(|state| state.end.is_some() || state.is_too_large()).await;
-        let pieces = Vec::from_iter(self.0.borrow().pieces.iter().cloned());
+        let pieces = Vec::from_iter(self.0.lock().pieces.iter().cloned());
         String::from_utf8_lossy(&pieces.concat()).into_owned()
     }
 
     /// Waits until it is cut, and returns the answer to that.
     pub async fn cut(&self) -> Reply {
         self.until(State::is_cut).await;
-        match self.0.borrow().end {
+        match self.0.lock().end {
             Some(End::Forsaken) => Reply::forsaken(),
+            Some(End::Overtaken) => {
+                Reply::conflict("a later write of its key came while it was idle")
+            }
             _ => Reply::cut_short(),
+        }
+    }
+
+    pub fn note_placed(&self) {
+        self.0.lock().has_place = true;
+    }
+
+    /// Notes that its client has its answer.
+    pub fn note_answered(&self) {
+        if !self.0.lock().has_place {
+            self.settle();
         }
     }
 
     /// Frees the body, fails all that still play it, and lets the writes behind it go on.
     pub fn settle(&self) {
-        self.0.send_modify(|state| {
+        self.0.change(|state| {
             state.is_settled = true;
             state.pieces = VecDeque::new();
             state.room.take().inspect(|room| room.release());
@@ -422,7 +492,7 @@ impl Tape {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.0.borrow().is_settled
+        self.0.lock().is_settled
     }
 
     pub async fn settled(&self) {

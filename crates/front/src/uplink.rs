@@ -9,9 +9,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
-use shardwright_client::Endpoint;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
+
+use crate::outside::{Endpoint, rng};
 
 /// No path is like this, so a server refuses it at once, even in an election.
 const ECHO: &str = "/%ff";
@@ -43,9 +44,8 @@ impl Uplink {
     async fn measure(&self) -> Duration {
         let mut echoes = FuturesUnordered::new();
         loop {
-            echoes.extend(
-                self.servers.read().choose_multiple(&mut rand::rng(), ASKED).cloned().map(echo),
-            );
+            echoes
+                .extend(self.servers.read().choose_multiple(&mut rng(), ASKED).cloned().map(echo));
             if let Ok(trip) = timeout(PERIOD, echoes.next()).await {
                 return trip.unwrap_or_default();
             }

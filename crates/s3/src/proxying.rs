@@ -15,6 +15,7 @@ pub use crate::auth::hops::COPIES as HOP_HEADER_COPIES;
 use crate::auth::sigv4::Signature;
 use crate::auth::temporary::{self, Terms};
 pub use crate::auth::token::{CHALLENGE, awaits_challenge, presented as presented_token};
+pub use crate::body::raw::EARLY;
 use crate::budget::porch::APPEND_PATH;
 pub use crate::encoder::ORDERED_HEADER;
 pub use crate::encoder::agent::{RefusedEncoder, is_ffmpeg};
@@ -53,6 +54,8 @@ pub enum Scope {
         write: ObjectWrite,
         /// The path that it copies, if it does.
         source: Option<String>,
+        /// Whether it changes the key's value, tags or lock, and is no mere step of an upload.
+        is_change: bool,
     },
     /// Any key of a bucket.
     Bucket {
@@ -60,6 +63,8 @@ pub enum Scope {
         sender: Option<[u8; 32]>,
         /// What their paths begin with.
         prefix: String,
+        /// Whether it is a batch of deletes.
+        is_batch: bool,
     },
 }
 
@@ -126,18 +131,26 @@ impl Scope {
             if request.key.is_empty() {
                 let prefix = format!("/{}/", request.bucket);
                 let is_post = request.head.method == Method::POST;
-                return is_post.then(|| Scope::Bucket { sender: sender_of(request), prefix });
+                let (sender, is_batch) = (sender_of(request), request.query.has("delete"));
+                return is_post.then_some(Scope::Bucket { sender, prefix, is_batch });
             }
             let source = copy_source(&request.head.headers).ok()?;
             let source = source.map(|(it, _)| format!("/{}/{}", it.bucket, it.key));
-            Some(Scope::Key { write: ObjectWrite::to(request, path)?, source })
+            let has = |name| request.query.has(name);
+            let is_change = source.is_some()
+                || request.head.method == Method::POST && has("uploadId")
+                || ["tagging", "retention", "legal-hold"].into_iter().any(has);
+            Some(Scope::Key { write: ObjectWrite::to(request, path)?, source, is_change })
         })
     }
 
-    /// The write, if it is a copy.
-    pub fn copy(&self) -> Option<ObjectWrite> {
+    /// The write, if it could undo a later one, and can be called off. A batch has the path of its bucket.
+    pub fn write(&self) -> Option<ObjectWrite> {
         match self {
-            Scope::Key { write, source: Some(_) } => Some(write.clone()),
+            Scope::Key { write, is_change: true, .. } => Some(write.clone()),
+            Scope::Bucket { sender, prefix, is_batch: true } => {
+                Some(ObjectWrite { sender: (*sender)?, path: prefix.clone(), is_delete: true })
+            }
             _ => None,
         }
     }

@@ -1,13 +1,15 @@
 # A copy that a front has given up undoes a later write
 
-**Found by** a model, as a tester of the front's fixes. It is open, and `f2a1a64e` has it too.
+**Found by** a model, as a tester of the front's fixes. `f2a1a64e` has it too.
 
-**How it shows.** One server is frozen. A copy through a front gets 503, and a put of its key then gets 200. The server thaws and carries out the copy, so the key ends as that. With a token it showed in 2 runs of 2. A signed batch of deletes did the same once.
+**How it showed.** One server is frozen. A copy through a front gets 503, and a put of its key then gets 200. The server thaws and carries out the copy, so the key ends as that. With a token it showed in 2 runs of 2. A signed batch of deletes did the same once.
 
-**Cause.** The front gives a write id only to the writes that it spools, so it cannot call off any other, and frees the key although the outcome is unknown.
+**Cause.** The front gave a write id only to the writes that it spools, so it could not call off any other, and freed the key although the outcome was unknown. A long copy even freed it at its `200`, which comes before its result.
 
-**What has been done.** A server used to finish a token's copy after its sender had hung up, as it does an encoder's put. It now drops that like a signed one, so only a race is left.
+**Fix.** A copy, a completion, a batch of deletes and a change of tags or locks each have a place in the order, and an id. They are still sent only once. One whose outcome is unknown keeps its place until it has been called off. Its client gets 503 at once, if the spool has room to count the write.
 
-**The fix** is an id and a call-off for every kind of write, which belongs in the front's one state machine.
+The id goes in `x-shardwright-once`, which servers of `f2a1a64e` take on a copy. A batch's keys are in its body, so one that is in doubt holds up all its credential's later writes in that bucket. Servers can now call a batch off: they refuse all 1,000 ids that it may have.
 
-**Test.** `a_copy_that_has_got_503_does_not_undo_a_later_put`, an expected failure.
+**Cost.** The voters remember an id for each such write, and one for each key of a batch. One credential's changes of one key through a front no longer overlap. A server of `f2a1a64e` answers a batch's call-off with 501, and the front then frees the bucket as before. A form is not called off.
+
+**Test.** `tests/cluster/front/copies.rs`.

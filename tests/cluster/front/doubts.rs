@@ -1,18 +1,15 @@
 //! Writes that may take effect after their keys have been written again.
 
-use std::convert::identity;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::Context;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Origin;
-use crate::harness::{BUCKET, KIB, MIB, PATIENCE, Request, eventually, expect_failure};
-use crate::mirror::proxy::withholding;
+use crate::harness::{BUCKET, KIB, MIB, PATIENCE, Request, eventually};
 
 /// A link holds up the bytes that end with this, which no head has.
 const LAST: u8 = 1;
@@ -61,12 +58,12 @@ impl Origin {
     }
 
     /// A whole signed put.
-    fn signed_put(&self, name: &str, value: &[u8]) -> Vec<u8> {
+    pub(super) fn signed_put(&self, name: &str, value: &[u8]) -> Vec<u8> {
         let head = self.signed("PUT", name, &[]).head(value.len());
         [head.as_bytes(), value].concat()
     }
 
-    fn signed(&self, method: &str, name: &str, headers: &[&str]) -> Request {
+    pub(super) fn signed(&self, method: &str, name: &str, headers: &[&str]) -> Request {
         let request = Request::new(method, &self.front.url(&format!("/{BUCKET}/live/{name}")));
         let request = headers.iter().fold(request, |request, line| request.header(line));
         request.signed(&self.cluster.credentials())
@@ -180,9 +177,7 @@ async fn a_large_upload_outlasts_a_slow_one_of_its_key() {
     let (_second, ()) = tokio::join!(origin.send(&large), trickle);
     origin.front.until("spooled_writes", 0).await;
     let sizes = Vec::from_iter(origin.logged().await.into_iter().map(|(_, size)| size));
-    assert_eq!(sizes[0], 5000);
-    let verdict = (sizes[1..] == [24 * MIB]).then_some(()).context("the later upload is lost");
-    expect_failure("large-upload-tires-behind-a-slow-one", "is lost", verdict);
+    assert_eq!(sizes, [5000, 24 * MIB]);
 }
 
 #[tokio::test]
@@ -221,26 +216,6 @@ async fn a_signed_upload_that_is_still_arriving_holds_up_no_copy_from_its_key() 
         () = trickle => panic!("the copy has waited for the upload"),
     }
     assert_eq!(origin.stored("key").await.unwrap(), "old");
-}
-
-#[tokio::test]
-async fn a_copy_that_has_got_503_does_not_undo_a_later_put() {
-    let mut origin = Origin::new("").await;
-    origin.cluster.client().put(BUCKET, "source", "copied").await.unwrap();
-    let start = format!("PUT /{BUCKET}/live/key");
-    let (link, mut withheld) = withholding(&origin.cluster, start, identity).await;
-    origin.run_front_for(&[link], "").await;
-    let copy = origin.signed("PUT", "key", &[&format!("x-amz-copy-source: {BUCKET}/source")]);
-    let hold = async { withheld.recv().await.unwrap().request };
-    let ((status, _), late) = tokio::join!(copy.send(), hold);
-    assert_eq!(status, 503);
-    let mut start = [0; 12];
-    origin.send(&origin.signed_put("key", b"later")).await.read_exact(&mut start).await.unwrap();
-    assert_eq!(&start, b"HTTP/1.1 200");
-    late.send(origin.cluster.endpoint(0)).await;
-    let is_kept = origin.stored("key").await.unwrap() == "later";
-    let verdict = is_kept.then_some(()).context("the copy has undone the put");
-    expect_failure("copy-in-doubt-undoes-a-later-write", "has undone", verdict);
 }
 
 #[tokio::test]

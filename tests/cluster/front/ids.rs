@@ -32,6 +32,23 @@ async fn signed_writes_are_stored_as_soon_as_a_fronts_clock_has_been_put_right()
     }
 }
 
+/// They have the same host name and the same options.
+#[tokio::test]
+async fn a_playlist_can_move_to_a_front_whose_clock_is_behind() {
+    let mut origin = Origin::new("").await;
+    let (clocks, mut program) = (Clocks::new(&origin.cluster.site).await, Command::new("env"));
+    let (site, server) = (Site::new(1).await, origin.cluster.endpoint(0));
+    let other = Front::run(&site, &mut shardwright(&format!("front --endpoints {server}"))).await;
+    clocks.give(9, &mut program);
+    clocks.set(9, 60);
+    origin.run_front_under(&mut program, "").await;
+    for front in [&origin.front, &other] {
+        let put = Request::new("PUT", &front.url(&format!("/{BUCKET}/live/index.m3u8")));
+        let put = put.header(&format!("Authorization: Bearer {}", origin.token));
+        assert_eq!(put.chunked("#EXTM3U").send().await.0, 200);
+    }
+}
+
 #[tokio::test]
 async fn temporary_keys_of_one_parent_may_race_for_a_playlist() {
     let origin = Origin::new("").await;

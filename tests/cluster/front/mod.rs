@@ -1,7 +1,9 @@
 //! `shardwright front` before real servers. `tests/interop` has it with real encoders, and with
 //! stand-in servers that fail on cue.
 
+mod copies;
 mod doubts;
+mod idle;
 mod ids;
 mod load;
 mod long_uploads;

@@ -15,6 +15,7 @@ use crate::harness::front::Front;
 use crate::harness::{
     BUCKET, Cluster, MIB, Request, Site, Up, Value, eventually, fails, refusal, shardwright, tls,
 };
+use crate::mirror::proxy;
 
 #[tokio::test]
 async fn signed_and_presigned_requests_pass_over_https() {
@@ -100,6 +101,24 @@ async fn a_download_whose_range_is_signed_goes_on_from_another_server() {
     reader.read_to_end(&mut answer).await.unwrap();
     let body = &answer[answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4..];
     assert!(!sources.is_empty() && *body == value[7..]);
+}
+
+#[tokio::test]
+async fn a_download_goes_on_though_the_first_servers_to_be_asked_cannot_serve() {
+    let (site, reads) = (Site::new(1).await, AtomicUsize::new(0));
+    let server = proxy::serve(move |request| {
+        let number =
+            request.head.starts_with("GET /b/").then(|| reads.fetch_add(1, Ordering::Relaxed));
+        let position = "x-shardwright-position: 7\r\nconnection: close\r\ncontent-length";
+        std::future::ready(match number {
+            Some(0) => format!("HTTP/1.1 200 -\r\n{position}: 6\r\n\r\none").into(),
+            Some(1..8) => proxy::refusal(503),
+            _ => format!("HTTP/1.1 200 -\r\n{position}: 6\r\n\r\nonetwo").into(),
+        })
+    });
+    let mut command = shardwright(&format!("front --endpoints {}", server.await));
+    let front = Front::run(&site, &mut command).await;
+    assert_eq!(Request::get(&front.url("/b/k")).send().await, (200, "onetwo".into()));
 }
 
 #[tokio::test]

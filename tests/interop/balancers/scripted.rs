@@ -32,7 +32,7 @@ with_each_program!(
 
 #[derive(Default)]
 struct Record {
-    /// Each request's server and head, apart from health checks.
+    /// Each request's server and head, apart from health checks and call-offs.
     requests: Vec<(usize, String)>,
     /// These servers answer everything with 503.
     unhealthy: BTreeSet<usize>,
@@ -66,7 +66,7 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
         let is_busy = path.trim_end_matches(".ts").ends_with("/busy");
         let (status, is_fatal) = {
             let mut record = record.lock().unwrap();
-            if path != "/shardwright/health" {
+            if path != "/shardwright/health" && !head.contains("\nx-shardwright-call-off:") {
                 record.requests.push((id, head.clone()));
             }
             let is_fatal = path.starts_with("/b/fatal/") && record.servers_of(path).len() == 1;

@@ -82,7 +82,6 @@ pub fn run(args: Args) -> Result<()> {
         Arc::new(move || Ok(connect.resolve_keyless().map_err(io::Error::other)?.0));
     let ports = 1 + usize::from(listen_encoders.is_some());
     let options = Options {
-        name: front_name(&listen),
         listing,
         config,
         domains,
@@ -137,9 +136,4 @@ async fn serve(
     );
     info!("stopped");
     Ok(())
-}
-
-fn front_name(listen: &str) -> String {
-    let name = format!("{}/{listen}", rustix::system::uname().nodename().to_string_lossy());
-    format!("front@{}", name.replace(|letter: char| !letter.is_ascii_graphic(), "_"))
 }

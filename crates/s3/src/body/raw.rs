@@ -19,6 +19,7 @@ use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 use crate::budget::Budgets;
 use crate::budget::pool::Reservation;
+use crate::encoder::ORDERED_HEADER;
 use crate::encoder::named::Arriving;
 use crate::encoder::placing::MustBeLast;
 use crate::limits::Limits;
@@ -30,6 +31,9 @@ use crate::transport::wire::Incoming;
 const DRAIN_BYTES: u64 = 8 << 20;
 /// A held body is copied into blocks of this size, so that its memory use matches its reservation.
 const BLOCK_BYTES: usize = 64 << 10;
+
+/// As the value of [`ORDERED_HEADER`], this says that the body's end may be kept back for as long as an earlier write takes.
+pub const EARLY: &str = "early";
 
 pub struct RawBody {
     pub connection: Arc<Connection>,
@@ -54,6 +58,7 @@ pub struct RawBody {
     recheck: Option<Recheck>,
     arriving: Option<Box<Arriving>>,
     must_be_last: bool,
+    is_early: bool,
     charge: Option<Charge>,
 }
 
@@ -78,6 +83,7 @@ impl RawBody {
         RawBody {
             arriving,
             must_be_last: head.extensions.get::<MustBeLast>().is_some(),
+            is_early: head.headers.get(ORDERED_HEADER).is_some_and(|it| it == EARLY),
             connection,
             budgets,
             body,
@@ -189,6 +195,8 @@ impl RawBody {
         }
         self.awaits_continue = false;
         self.connection.backlog.note_body_wanted();
+        // An upload that has a place could keep it by a byte now and then, too.
+        let is_patient = self.is_early && self.place.is_some();
         let piece = poll_fn(|cx| {
             let polled = self.body.poll_piece(cx);
             if polled.is_pending() && self.place.is_none() {
@@ -205,7 +213,7 @@ impl RawBody {
         let piece = tokio::select! {
             biased;
             piece = piece => Ok(piece),
-            () = timer => Err(()),
+            () = timer, if !is_patient => Err(()),
         };
         let has_ended = self.body.has_ended() || !matches!(piece, Ok(Ok(Some(_))));
         self.connection.backlog.note_body(self.received_bytes, has_ended);

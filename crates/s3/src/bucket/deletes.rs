@@ -14,8 +14,8 @@ use crate::object::{conditions, version};
 use crate::reply::error::from_service;
 use crate::write::writer::Writer;
 
-const MAX_KEYS: usize = 1000;
 pub const MAX_KEY_BYTES: usize = 1024;
+pub const MAX_KEYS: usize = 1000;
 
 /// The answer, and the position of the last delete that took effect.
 pub async fn delete_objects(

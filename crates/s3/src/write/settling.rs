@@ -2,10 +2,11 @@
 
 use hyper::StatusCode;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{CALL_OFF_HEADER, Error, Key, Refusal, Service};
+use shardwright_api::{CALL_OFF_HEADER, Command, Error, Key, Refusal, Service};
 
 use super::id::Once;
-use super::writer::Writer;
+use super::writer::{Writer, is_remembered};
+use crate::bucket::deletes::MAX_KEYS;
 use crate::reply::error::from_service;
 use crate::reply::{
     Reply, {self},
@@ -55,10 +56,7 @@ pub async fn call_off(
     let is_object = request.bucket != RESERVED && !request.key.is_empty();
     let key = is_object.then(|| Key { bucket: request.bucket.into(), key: request.key.into() });
     if key.is_none() && request.query.has("delete") {
-        return Err(s3_error!(
-            NotImplemented,
-            "a request with several writes cannot be called off; repeat it"
-        ));
+        return call_off_batch(service, request.bucket, writer).await;
     }
     match writer.refuse(service, key, Refusal::CalledOff).await {
         Ok(receipt) => Ok(reply::at(receipt.position, reply::empty(StatusCode::OK))),
@@ -67,4 +65,18 @@ pub async fn call_off(
         }
         Err(error) => Err(from_service(error)),
     }
+}
+
+/// Each delete of a batch has an id of its own. The body is not read, so all that it may have are refused.
+async fn call_off_batch(service: &dyn Service, bucket: &str, writer: Writer) -> S3Result<Reply> {
+    let key = Some(Key { bucket: bucket.into(), key: String::new() });
+    let refuse =
+        Command::Refuse { refusal: Refusal::CalledOff, key, etag: None, idempotency_key: None };
+    let results = writer.commit_all(service, vec![refuse; MAX_KEYS]).await.map_err(from_service)?;
+    let refusals = || results.iter().filter_map(|it| it.err());
+    if let Some(open) = refusals().find(|&it| !is_remembered(it)) {
+        return Err(from_service(open.into()));
+    }
+    let has_deleted = results.iter().any(Result::is_ok);
+    Ok(reply::empty(if has_deleted { StatusCode::OK } else { StatusCode::NO_CONTENT }))
 }

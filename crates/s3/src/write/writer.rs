@@ -167,12 +167,9 @@ impl Writer {
 
     /// Notes whether the log remembers this result for all copies.
     fn noted<T>(&self, result: Result<T>) -> Result<T> {
-        use Refusal::{InDoubt, PartsChanged, Revoked, TimeInDoubt, TooLate, TooManyToRemember};
         let is_settled = match result {
-            Err(Error::Refused(
-                InDoubt | PartsChanged | Revoked | TimeInDoubt | TooLate | TooManyToRemember,
-            )) => false,
-            Ok(_) | Err(Error::Refused(_)) => true,
+            Ok(_) => true,
+            Err(Error::Refused(refusal)) => is_remembered(refusal),
             Err(_) => false,
         };
         if let Some(once) = &self.once {
@@ -180,6 +177,12 @@ impl Writer {
         }
         result
     }
+}
+
+/// Whether the log gives this refusal to all copies.
+pub fn is_remembered(refusal: Refusal) -> bool {
+    use Refusal::{InDoubt, PartsChanged, Revoked, TimeInDoubt, TooLate, TooManyToRemember};
+    !matches!(refusal, InDoubt | PartsChanged | Revoked | TimeInDoubt | TooLate | TooManyToRemember)
 }
 
 /// Whether the log must be asked before a write is refused. A client with an id of its own does that itself.

@@ -1,0 +1,42 @@
+# One state machine for a request at a front
+
+## The problem
+
+Five paths began an attempt: a retry, a hedge, a stand-in, an early send and a renewed id. Each had guards of its own, and four bugs that lost or undid writes were each a guard that one path lacked.
+
+## What we built
+
+`front/src/course` has no I/O. It hears events, is shown the facts of the moment, and returns one action at a time. `delivery.rs` carries those out, with one timer and one place where an attempt begins.
+
+| rule | where |
+|---|---|
+| What an attempt may carry: the request, a call-off or nothing | `Course::cargo` |
+| What it costs | `Course::price` |
+| A key is freed with a `Fate` | `Place::settle` |
+
+There is a fourth fate beside stored, refused and called off: *unknowable*. The servers refuse a call-off whose credential has expired, and a client with an id of its own may be repeating the write. Holding the key for ever would help neither.
+
+## Choices
+
+| question | options | choice |
+|---|---|---|
+| Are the facts events too? | A hang-up as an event can come late, which was one of the bugs. | They are read anew for each action. So is whether a copy could have ended, after it has been dropped. |
+| Does an early attempt send its body? | A review proposed that it only prove the credential. ffmpeg's `single_file` then blocks, and a live upload is not streamed. | It sends all but its end. |
+| Is every further attempt paid for? | The hedges' account earns one a second, and a frozen server may hold a thousand requests. Tickets come back only with an answer, which a streamed upload or a waiting read lacks for long. We tried neither. | Moving on to a healthy server is free, since it adds no load. A hedge costs a hedge. A repeat after `SlowDown` or at an unhealthy server costs a ticket, and a copy beside a slow write ten. |
+| When is a write slow? | With the budget alone, one stream on a narrow link could be copied once a second, in vain. | When it has stalled for 1 s, and twice as long as stored ones lately have. That replaces a semaphore and a count of vain copies. |
+| What does the simulation run? | A model of the spool and the order would have had only the bugs that we put into it. | The real ones, from the reading of a body on, with the runtime's clock paused. `outside.rs` is the seam. |
+
+Our first simulation did not repeat its runs: Tokio's `watch` wakes its waiters from eight queues, chosen at random. A tape now has one.
+
+## What the simulation catches
+
+A seed has 60 writes to five keys, a spool of 1 MiB, and up to nine faults. It takes 7 ms. 10,000 seeds pass, after one [find](../bugs/data-loss/left-upload-waits-for-a-dead-attempt.md).
+
+| planted flaw | first seed that shows it | symptom |
+|---|---|---|
+| An upload that was not kept frees its key in doubt | 15 | A write undoes a later one. |
+| A hang-up is missed while the write waits for room | 1 | A write is sent after its client has gone. |
+| The reserve is taken before the turn | 38 | A write that fits the spool is lost. |
+| A stop does not wait for writes that are not sent yet | 0 | Writes are left behind. |
+
+The last stands for a bug that was in the loop that accepts connections. That loop, pipelining and TLS are outside the simulation, and only tests with real sockets cover them.
