@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 
 use super::viewer::Viewer;
-use super::{TIMELESS, between, listing, log, put, put_segments, start, text, until_has};
+use super::{
+    TIMELESS, between, listing, log, put, put_segments, start, text, until_acted_on, until_has,
+};
 use crate::harness::{BUCKET, Cluster, eventually};
 
 const RUNNING: &str = "type='dynamic' minimumUpdatePeriod='PT900S'";
@@ -58,6 +60,22 @@ async fn slow_subtitles_and_previews_hold_up_neither_the_video_nor_a_takeover() 
     until_has(&cluster, "out/stream.mpd", "d=\"600\" r=\"5\"").await;
     add("b", RUNNING, 0).await;
     until_has(&cluster, "out/stream.mpd", "start=\"PT3600.000S\"").await;
+}
+
+#[tokio::test]
+async fn subtitles_that_are_listed_long_before_any_video_do_not_delay_its_period() {
+    let cluster = Cluster::new(1).await;
+    let _join = start(&cluster, "--metrics 127.0.0.1:0");
+    let head = format!("{RUNNING} availabilityStartTime='2100-01-01T00:00:00Z'");
+    let subtitles = set("s", "mimeType='text/vtt'>", 600, 0..5);
+    put_segments(&cluster, "a/s", 0..5).await;
+    put(&cluster, "a/stream.mpd", manifest(&head, &subtitles)).await;
+    until_acted_on(&cluster).await;
+    put_segments(&cluster, "a/v", [0]).await;
+    put(&cluster, "a/stream.mpd", manifest(&head, &(set("v", VIDEO, 600, 0..1) + &subtitles)))
+        .await;
+    let joined = until_has(&cluster, "out/stream.mpd", "height").await;
+    assert_eq!(between(&joined, " start=\"", "\""), ["PT0.000S"], "{joined}");
 }
 
 #[tokio::test]

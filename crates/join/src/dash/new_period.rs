@@ -5,6 +5,7 @@ use std::iter;
 use anyhow::Result;
 use futures::future::try_join_all;
 use itertools::Itertools;
+use shardwright_playlist::dates;
 use shardwright_playlist::place::{directory_of, escaped, relative_uri};
 
 use super::manifest::{Manifest, Period};
@@ -21,7 +22,7 @@ impl Splice<'_, '_> {
         let Some(from) = manifest_of(self.step, input) else { return Ok(false) };
         let is_restart = self.input == Some(input)
             && matches!(&from.periods[..], [only] if only.leading().any(|it| it.slots.len() == 1));
-        for source in &from.periods {
+        for source in from.periods.iter().filter(|it| !is_incomplete(from, it)) {
             let mut period = source.clone();
             period.id = format!("{:016x}", rand::random::<u64>());
             if !self.keep_new(input, from, &mut period, least_segments).await? {
@@ -188,6 +189,14 @@ impl Splice<'_, '_> {
         };
         iter::once(copies).chain(inputs.map(url)).map(element).collect()
     }
+}
+
+/// Whether a period has only subtitles so far. Shaka Packager lists those of a file at once, before any video.
+fn is_incomplete(manifest: &Manifest, period: &Period) -> bool {
+    let Some(start_ms) = manifest.start_ms.filter(|_| !manifest.has_ended()) else { return false };
+    let (target_ms, age_ms) = (manifest.target_ms(), dates::now_ms() - start_ms);
+    let keeps_time = period.reach_ms() >= 3 * target_ms && period.end_ms() <= age_ms;
+    period.leading().all(|it| it.is_text) && !keeps_time
 }
 
 fn fingerprint<'a>(inits: impl Iterator<Item = &'a Source>) -> String {

@@ -23,6 +23,7 @@ pub struct Track {
     pub signature: Vec<Option<String>>,
     pub is_video: bool,
     pub is_audio: bool,
+    pub is_text: bool,
     /// It has pictures only for seeking: trick play, or thumbnails.
     pub is_preview: bool,
     /// The template's other attributes.
@@ -152,6 +153,7 @@ impl Track {
             signature,
             is_video,
             is_audio,
+            is_text: (is("text") || is("application")) && !is_video && !is_audio,
             is_preview,
             rest: template,
             init,
