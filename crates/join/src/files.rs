@@ -5,10 +5,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_client::{Condition, Span};
 use shardwright_follower::Put;
 use shardwright_playlist::media::File;
+use shardwright_playlist::place::playlist_of_copy;
 use shardwright_playlist::tables;
 
 use crate::context::Context;
-use crate::step::{Input, Step, Wait, digest, playlist_of_copy};
+use crate::step::{Input, Step, Wait, digest};
 
 const HEADS_AT_ONCE: usize = 8;
 /// No playlist overtakes more of its files than this, and one that lists nothing real must not cost a request each.

@@ -21,6 +21,7 @@ mod hls;
 mod inputs;
 mod janitor;
 mod metrics;
+mod packed;
 mod playlist;
 mod session;
 mod step;

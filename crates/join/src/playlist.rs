@@ -16,6 +16,7 @@ use crate::board::{Head, Inbox, News, Status};
 use crate::content::{Content, Copies, Draft, Note, is_noted_as};
 use crate::context::Context;
 use crate::inputs::{Inputs, Reading, Taken, keep_up};
+use crate::packed::Packed;
 use crate::step::{Input, Memory, Shared, Step};
 use crate::{dash, deleted, hls};
 
@@ -109,7 +110,9 @@ impl Playlist {
                     }
                     let left =
                         wake_at.map_or(Duration::MAX, |it| it.saturating_sub(self.shared.now()));
+                    let packed = Vec::from_iter(self.contents().map(Packed::take_from));
                     let _ = timeout(left.max(LEAST_PAUSE), self.inbox.bell.notified()).await;
+                    packed.into_iter().zip(self.contents()).for_each(|it| it.0.put_back(it.1));
                 }
                 Err(error) => {
                     let Context { options, metrics, warnings, .. } = &*self.shared.context;
@@ -124,6 +127,12 @@ impl Playlist {
                 }
             }
         }
+    }
+
+    fn contents(&mut self) -> impl Iterator<Item = &mut Content> {
+        let output = if let Output::Published(it) = &mut self.output { Some(it) } else { None };
+        let inputs = self.inputs.all.iter_mut().flatten().map(|it| &mut it.content);
+        inputs.chain(output.map(|it| &mut it.content))
     }
 
     fn published(&self) -> Option<&Published> {

@@ -1,14 +1,15 @@
 //! Following the log from one listing until a gap, with a task for each name of a playlist.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::{select_all, try_join_all};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use shardwright_client::{LogLine, LogOp, LogScope};
 use shardwright_follower::{Follower, Gap, Ledger, Pages};
-use shardwright_playlist::place::{Directory, is_playlist};
+use shardwright_playlist::place::{Directory, is_playlist, playlist_of_copy};
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
@@ -17,7 +18,7 @@ use crate::board::{Board, Inbox};
 use crate::context::Context;
 use crate::metrics::Report;
 use crate::playlist::Playlist;
-use crate::step::{Shared, playlist_of_copy};
+use crate::step::Shared;
 
 const OLD_AT_ONCE: usize = 64;
 
@@ -26,6 +27,8 @@ type Starter = UnboundedSender<(String, Arc<Inbox>)>;
 
 pub struct Session {
     shared: Arc<Shared>,
+    /// When it began, until its listing has ended.
+    listing_since: Mutex<Option<Instant>>,
 }
 
 impl Session {
@@ -49,7 +52,10 @@ impl Session {
         let ledgers = context.options.inputs.iter().map(ledger).collect();
         let old_places = Semaphore::new(OLD_AT_ONCE);
         let shared = Shared { context, followers, ledgers, board: Board::default(), old_places };
-        Ok(Arc::new(Session { shared: Arc::new(shared) }))
+        Ok(Arc::new(Session {
+            shared: Arc::new(shared),
+            listing_since: Some(Instant::now()).into(),
+        }))
     }
 
     fn lag(&self) -> Duration {
@@ -58,8 +64,9 @@ impl Session {
 
     pub fn report(&self) -> Report {
         let Shared { context, board, .. } = &*self.shared;
+        let listing = self.listing_since.lock().map_or(Duration::ZERO, |it| it.elapsed());
         Report {
-            lag: self.lag().max(board.longest_wait()),
+            lag: self.lag().max(listing).max(board.longest_wait()),
             playlists: board.census(context.options.inputs.len(), self.shared.now()),
         }
     }
@@ -96,11 +103,13 @@ impl Session {
         for directory in options.directories() {
             let mut pages = Pages::of(patient, &directory.bucket, &directory.prefix);
             while let Some(objects) = pages.next().await? {
+                pages.pass_copies(&objects);
                 for object in objects {
                     self.tell(&object.key[directory.prefix.len()..], starter, |_| {});
                 }
             }
         }
+        *self.listing_since.lock() = None;
         Ok(())
     }
 

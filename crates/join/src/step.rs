@@ -7,7 +7,6 @@ use std::time::Duration;
 use md5::{Digest, Md5};
 use shardwright_client::Position;
 use shardwright_follower::{Follower, Ledger, Reader, Version};
-use shardwright_playlist::place::{COPIES_SUFFIX, is_playlist};
 use tokio::sync::Semaphore;
 use tracing::warn;
 
@@ -38,11 +37,6 @@ impl Shared {
     pub fn now(&self) -> Duration {
         self.followers[0].time_watched()
     }
-}
-
-pub fn playlist_of_copy(name: &str) -> Option<&str> {
-    let ends = name.match_indices(COPIES_SUFFIX).map(|it| &name[..it.0]);
-    ends.into_iter().find(|it| is_playlist(it))
 }
 
 pub fn digest(bytes: &[u8]) -> String {

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::dates;
 use crate::tag::Tag;
 
@@ -24,7 +26,7 @@ pub struct Media {
     pub has_ended: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Segment {
     /// Its discontinuity sequence number.
     pub period: u64,
@@ -41,7 +43,7 @@ pub struct Segment {
     pub whole: Option<Piece>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Map {
     pub file: File,
     /// The keys that it is encrypted with.
@@ -49,7 +51,7 @@ pub struct Map {
 }
 
 /// A segment's bytes, or a part's.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece {
     /// `EXTINF`, or `EXT-X-PART` without its URI and its range.
     pub tag: Tag,
@@ -58,7 +60,7 @@ pub struct Piece {
     pub is_gap: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct File {
     pub name: String,
     /// The offset and the length.

@@ -12,8 +12,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 const IN_PATH: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 
-pub const COPIES_SUFFIX: &str = ".copies/";
-const MAX_KEY_BYTES: usize = 1024;
+const COPIES_SUFFIX: &str = ".copies/";
+pub const MAX_KEY_BYTES: usize = 1024;
 
 /// Gives the name that a URI leads to.
 pub type Resolve<'a> = &'a dyn Fn(&str) -> Result<String>;
@@ -89,6 +89,11 @@ impl Directory {
 /// The directory of the copies that `join` makes for a playlist. None of its names ever gets other bytes.
 pub fn copies_of(playlist: &str) -> String {
     format!("{playlist}{COPIES_SUFFIX}")
+}
+
+pub fn playlist_of_copy(name: &str) -> Option<&str> {
+    let ends = name.match_indices(COPIES_SUFFIX).map(|it| &name[..it.0]);
+    ends.into_iter().find(|it| is_playlist(it))
 }
 
 pub fn is_playlist(name: &str) -> bool {

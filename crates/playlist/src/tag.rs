@@ -8,6 +8,7 @@ use itertools::Itertools;
 use quick_m3u8::config::ParsingOptionsBuilder;
 use quick_m3u8::tag::{AttributeValue, TagValue};
 use quick_m3u8::{HlsLine, Reader};
+use serde::{Deserialize, Serialize};
 
 use crate::place::{has_credential, has_scheme};
 
@@ -17,7 +18,7 @@ pub enum Line {
     Uri(String),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tag {
     /// What follows `#EXT`, such as `-X-MAP`.
     pub name: String,

@@ -189,6 +189,7 @@ impl Session {
             let (mut pages, mut last) =
                 (Pages::of(client, &directory.bucket, &prefix), String::new());
             while let Some(objects) = pages.next().await? {
+                pages.pass_copies(&objects);
                 for object in &objects {
                     let key = PageName::parse(&object.key).map_or(&*object.key, |it| it.0);
                     if key != last && !self.inboxes.lock().contains_key(key) {
