@@ -31,9 +31,6 @@ The figures are single runs of the testers' scripts, with a lightly optimized bu
 - We thought that pacing the invitations would be enough, and so did the simulator. But boto3 sends its body unasked after a second, and a line that stands still refused nobody. The scenario's clients now do that too.
 - Starting every import at the least limit held back one that ran alone on free links, which a scenario forbids. It is now done only on a paced link, or beside live writes.
 
-## What is left
+## What was left
 
-- The leader should admit records itself. Gateways can only guess its link, and their first records all come together.
-- `Limiter::force` and the 200 ms after which a body loses its permit remain. A read's permit still ends before its bytes have left.
-- The limiter's minimum of 4 MiB, and its rule for the unloaded time, suit only fast links. A limit from the link's rate did better wherever it was tried.
-- In the simulator, [a rush on extents without trees still changes the leader](../bugs/availability/whole-extents-move-the-lead.md).
+[One rule](permits.md) has since replaced the exceptions that remained.

@@ -1,6 +1,6 @@
 # Late covers: starved holders, or overloaded ones?
 
-**What holds now.** A write's turn ends once most holders have it. It lasts until the cover only while covers have lately taken over 500 ms (`write/disperse.rs`). That has [a cost](../bugs/availability/starved-holders-make-a-line.md), and no rule that we tried was better in both cases.
+**What holds now.** A write's turn lasts until its cover, of whose time half counts: see [the later decision](permits.md). This entry is about the rule before that, which kept a turn until the cover only while covers had lately taken over 500 ms.
 
 ## The problem
 

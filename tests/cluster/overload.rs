@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::faults::allow_open_files;
 use crate::harness::{
-    BUCKET, Cluster, KIB, PATIENCE, Request, Shim, Site, Up, Value, eventually,
+    BUCKET, Cluster, KIB, PATIENCE, RAFT_LOG, Request, SHARES, Shim, Site, Up, Value, eventually,
     expect_failure_at_times, within,
 };
 
@@ -82,7 +82,13 @@ fn lacks_socket(error: &str) -> bool {
         .any(|it| error.contains(&it.to_string()))
 }
 
-async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -> Result<()> {
+/// With a shim, all disks stall for half of a further period, after the first.
+async fn serves_a_crowd_steadily(
+    cluster: &Cluster,
+    bytes: usize,
+    excess: f64,
+    shim: Option<&Shim>,
+) -> Result<()> {
     let round = calm_round(cluster, bytes).await;
     let elected = elections(cluster);
     // A client's last socket may still be open when it makes the next.
@@ -110,8 +116,14 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -
     let crowd = join_all(clients(cluster, size).map(insist));
     let (period, mut counts) = (4 * usual, Vec::new());
     let count = async {
-        for _ in 0..4 {
+        for number in 0..4 {
             sleep(period).await;
+            if let Some(shim) = shim.filter(|_| number == 0) {
+                let stalls = [SHARES, RAFT_LOG].map(|part| shim.stall(&cluster.running(), part));
+                sleep(period / 2).await;
+                drop(stalls);
+                sleep(period / 2).await;
+            }
             counts.push(stored.take());
         }
     };
@@ -127,19 +139,32 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -
     let is_steady = counts[1..].iter().all(|&count| f64::from(count) >= LEAST_SHARE * possible);
     ensure!(is_steady, "only {report}");
     ensure!(idle_share < 0.05, "the crowd lacked sockets, and so offered too little");
-    ensure!(elected > 0 && elections(cluster) == elected, "the leader was not kept");
+    ensure!(
+        elected > 0 && (elections(cluster) == elected || shim.is_some()),
+        "the leader was not kept"
+    );
     Ok(())
 }
 
 async fn overload(down: usize, bytes: usize, excess: f64, options: &str) -> Result<()> {
+    overload_with(down, bytes, excess, options, false).await
+}
+
+async fn overload_with(
+    down: usize,
+    bytes: usize,
+    excess: f64,
+    options: &str,
+    stalls: bool,
+) -> Result<()> {
     allow_open_files(10_000);
     let mut cluster = Cluster::formatted_with(9, options).await;
-    Shim::open_with_steady_syncs(&mut cluster).await;
+    let shim = Shim::open_with_steady_syncs(&mut cluster).await;
     let leader = cluster.leader().await;
     cluster.kill(&cluster.all_but(&[leader])[..down]);
     share_one_core(&cluster);
 
-    let verdict = serves_a_crowd_steadily(&cluster, bytes, excess).await;
+    let verdict = serves_a_crowd_steadily(&cluster, bytes, excess, stalls.then_some(&shim)).await;
 
     within(Duration::from_secs(20), async || {
         for id in cluster.running() {
@@ -160,6 +185,11 @@ async fn servers_on_one_core_serve_a_crowd_steadily() {
 #[tokio::test]
 async fn a_bare_majority_on_one_core_serves_a_crowd_steadily() {
     overload(4, 128 * KIB, EXCESS, "").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_bare_majority_on_one_core_serves_a_crowd_again_after_its_disks_have_stalled() {
+    overload_with(4, 128 * KIB, EXCESS, "", true).await.unwrap();
 }
 
 #[tokio::test]

@@ -218,11 +218,11 @@ static void delay_sync(void) {
 }
 
 static int sync_or_fail(long call, int fd) {
+    if (gate) wait_at_gate(fd, call == SYS_fsync);
     if (steady_syncs) {
         usleep(2000);
         return 0;
     }
-    if (gate) wait_at_gate(fd, call == SYS_fsync);
     if (slow_syncs) delay_sync();
     if ((errno = drive_error(fd, 1))) return -1;
     if (fd == doomed.fd) lose_write_and_die();

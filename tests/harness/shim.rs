@@ -102,9 +102,11 @@ impl Shim {
     }
 
     /// Opens a formatted cluster of such servers.
-    pub async fn open_with_steady_syncs(cluster: &mut Cluster) {
-        Shim::new(cluster).await.start_with_steady_syncs(cluster);
+    pub async fn open_with_steady_syncs(cluster: &mut Cluster) -> Shim {
+        let shim = Shim::new(cluster).await;
+        shim.start_with_steady_syncs(cluster);
         cluster.open().await;
+        shim
     }
 
     /// Holds up these servers' syncs of the files in `part` of their data directories.

@@ -13,7 +13,7 @@ use shardwright_api::{
     Mending, Meter, Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position,
     Present, Receipt, Refusal, Renumbering, Result, Secret, Select, Service, Station, Status,
     Streams, Time, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest, VersionListing,
-    VersionsRequest, WriteClass,
+    VersionsRequest, Way, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -22,8 +22,10 @@ use shardwright_core::model::stored::Format;
 use shardwright_core::policy::upgrade;
 use shardwright_core::state::query::{HistoryFrom, TokensAfter, TokensFor, UsageOf};
 use shardwright_core::state::trimmed::SkipTrimmed;
+use shardwright_env::{Class, Rank};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors;
+use shardwright_runtime::rpc::peers::SMALL_BYTES;
 use shardwright_runtime::set_report;
 
 use crate::links;
@@ -419,6 +421,15 @@ impl Service for Node {
     fn cluster_identity(&self) -> ClusterIdentity {
         let Context { identity, peers, .. } = &*self.context;
         ClusterIdentity { id: identity.owner().cluster, generation: peers.generation().0 }
+    }
+
+    async fn await_link(&self, way: Way, bytes: u64) {
+        let Context { env, peers, .. } = &*self.context;
+        let link = if way == Way::In { &peers.inbound } else { &peers.outbound };
+        match bytes < SMALL_BYTES {
+            true => link.charge(bytes),
+            false => link.turn(Rank { class: Class::Old, began: env.now(), bytes: 0 }, bytes).await,
+        }
     }
 
     fn station(&self) -> Station {

@@ -212,7 +212,12 @@ async fn probe(context: &Context, expected: Option<u64>) -> Option<u64> {
     let replies = |rate: u64| (rate as f64 * WINDOW_TIME.as_secs_f64()) as usize / REPLY_BYTES;
     let mut window = expected.map_or(FIRST_WINDOW, replies).clamp(LEAST_WINDOW, FIRST_WINDOW);
     while window <= LARGEST_WINDOW {
-        let (rate, latency) = context.env.timeout(PROBE_TIMEOUT, pull(context, window)).await??;
+        let pulled = |window| context.env.timeout(PROBE_TIMEOUT, pull(context, window));
+        let (rate, latency) = match pulled(window).await {
+            // A link of under 25 Mbit/s cannot carry the first window's probe in time.
+            None if window == FIRST_WINDOW => pulled(LEAST_WINDOW).await??,
+            measured => measured??,
+        };
         if latency >= 3 * round_trip || rate > FASTEST_BYTES_PER_S {
             return Some(rate);
         }

@@ -80,6 +80,8 @@ struct State {
     /// carried the frames that it has been given: first on the way out, then on the way in.
     bytes_per_s: Option<u64>,
     busy_until: Vec<[Duration; 2]>,
+    /// The longest that a frame has queued for those links.
+    longest_queue: Duration,
     /// The links that are slow by themselves, each with its rate and when it will be idle.
     throttled: Vec<(Link, u64, Duration)>,
     /// The bytes that have been sent on any link.
@@ -116,7 +118,9 @@ impl State {
                 now.max(*busy_until) + Duration::from_secs_f64(bytes as f64 / rate as f64);
             *busy_until - now
         };
-        carry(link.from, 0).max(carry(link.to, 1))
+        let queueing = carry(link.from, 0).max(carry(link.to, 1));
+        self.longest_queue = self.longest_queue.max(queueing);
+        queueing
     }
 
     fn delay(&mut self) -> Duration {
@@ -149,6 +153,7 @@ impl SimNetwork {
             held: Vec::new(),
             bytes_per_s: None,
             busy_until: vec![[Duration::ZERO; 2]; servers],
+            longest_queue: Duration::ZERO,
             throttled: Vec::new(),
             sent_bytes: 0,
             first_set_bytes: 0,
@@ -262,6 +267,12 @@ impl SimNetwork {
     #[cfg(test)]
     pub fn limit_links(&self, bytes_per_s: u64) {
         self.state.lock().bytes_per_s = Some(bytes_per_s);
+    }
+
+    /// The longest that a frame has queued for those links since this was last called.
+    #[cfg(test)]
+    pub fn take_longest_queue(&self) -> Duration {
+        std::mem::take(&mut self.state.lock().longest_queue)
     }
 
     /// Has a client's bytes cross a server's inbound link, and says how long that takes.

@@ -4,6 +4,10 @@
 
 **Cause.** Covers of over 500 ms make a gateway hold each write's turn until its cover, which it must if all disks are overloaded. Here that only narrows its window.
 
-**No fix yet.** [Four other rules](../../decisions/late-covers.md) each did worse on slow disks.
+**Found by** a model, in the simulator.
 
-**Its test** is `no_line_forms_for_a_few_holders_that_are_slow_by_turns`, as an expected failure.
+**Fix.** A turn always lasts until its cover, and half of that time counts, or the majority's if that is more. The links' window is freed at the majority. That is one of [the rules that we had tried](../../decisions/late-covers.md), and it needs no memory of late covers.
+
+**Cost.** On disks that are all too slow, a cover may take 500 ms before the window falls. [The decision](../../decisions/permits.md) has the figures.
+
+**Test.** `no_line_forms_for_a_few_holders_that_are_slow_by_turns`.

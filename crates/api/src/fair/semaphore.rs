@@ -47,8 +47,15 @@ pub struct Semaphore {
     state: Mutex<State>,
 }
 
+/// Which queue a request waits in. The first is served first.
+#[derive(Clone, Copy)]
+enum Standing {
+    Begun,
+    New,
+}
+
 struct State {
-    queue: Queue<Waiter>,
+    queues: [Queue<Waiter>; 2],
     usage: Usage,
 }
 
@@ -90,7 +97,7 @@ impl Semaphore {
             asked: Ranking::default(),
             urls: BTreeMap::new(),
         };
-        let state = Mutex::new(State { queue: Queue::new(), usage });
+        let state = Mutex::new(State { queues: [Queue::new(), Queue::new()], usage });
         Arc::new(Semaphore { used_bytes: AtomicU64::new(0), state })
     }
 
@@ -138,25 +145,30 @@ impl Semaphore {
 impl State {
     /// A waiter that is too large for what is free keeps its turn, so small ones cannot starve it.
     fn serve_waiters(&mut self) {
-        let State { queue, usage } = self;
-        while !queue.is_empty()
-            && usage.free_bytes() > 0
-            && let Some((ticket, waiter)) =
-                queue.next(|tier, client, waiter| usage.may_go(tier, client, waiter.own_bytes))
-            && usage.fits(waiter.bytes)
-        {
-            let waiter = queue.serve(ticket).expect("it has just been found");
-            usage.record_waiting(ticket.client, waiter.bytes, 0);
-            usage.record(ticket.client, 0, waiter.bytes);
-            waiter.granted.send(()).ok();
+        let State { queues, usage } = self;
+        for queue in queues {
+            while !queue.is_empty()
+                && usage.free_bytes() > 0
+                && let Some((ticket, waiter)) =
+                    queue.next(|tier, client, waiter| usage.may_go(tier, client, waiter.own_bytes))
+            {
+                if !usage.fits(waiter.bytes) {
+                    return;
+                }
+                let waiter = queue.serve(ticket).expect("it has just been found");
+                usage.record_waiting(ticket.client, waiter.bytes, 0);
+                usage.record(ticket.client, 0, waiter.bytes);
+                waiter.granted.send(()).ok();
+            }
         }
     }
 
     fn try_take(&mut self, permit: &Permit, bytes: u64) -> bool {
         let Permit { client, bytes: own_bytes, .. } = *permit;
         let may_go = |&tier| self.usage.may_go(tier, client, own_bytes);
-        let is_granted =
-            self.queue.is_empty() && self.usage.fits(bytes) && Tier::ALL.iter().all(may_go);
+        let is_granted = self.queues.iter().all(Queue::is_empty)
+            && self.usage.fits(bytes)
+            && Tier::ALL.iter().all(may_go);
         if is_granted {
             self.usage.record(client, 0, bytes);
         }
@@ -262,6 +274,15 @@ impl Permit {
 
     /// Adds bytes in its client's turn. If the future is dropped, nothing is added.
     pub async fn grow(&mut self, bytes: u64) {
+        self.grow_as(Standing::New, bytes).await
+    }
+
+    /// The same for work that has begun, which goes before all that has not.
+    pub async fn grow_first(&mut self, bytes: u64) {
+        self.grow_as(Standing::Begun, bytes).await
+    }
+
+    async fn grow_as(&mut self, standing: Standing, bytes: u64) {
         if self.try_grow(bytes) {
             return;
         }
@@ -269,9 +290,10 @@ impl Permit {
         let waiter = Waiter { bytes, own_bytes: self.bytes, granted };
         let ticket = self.semaphore.change(|state| {
             state.usage.record_waiting(self.client, 0, bytes);
-            state.queue.push(self.client, waiter)
+            state.queues[standing as usize].push(self.client, waiter)
         });
-        let mut waiting = Waiting { semaphore: &self.semaphore, ticket: Some(ticket), bytes };
+        let mut waiting =
+            Waiting { semaphore: &self.semaphore, standing, ticket: Some(ticket), bytes };
         is_granted.await.expect("only this future removes a waiter that has not been served");
         waiting.ticket = None;
         self.bytes += bytes;
@@ -311,6 +333,7 @@ impl Drop for Permit {
 /// were just granted.
 struct Waiting<'a> {
     semaphore: &'a Semaphore,
+    standing: Standing,
     ticket: Option<Ticket>,
     bytes: u64,
 }
@@ -318,7 +341,7 @@ struct Waiting<'a> {
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         let Some(ticket) = self.ticket else { return };
-        self.semaphore.change(|state| match state.queue.cancel(ticket) {
+        self.semaphore.change(|state| match state.queues[self.standing as usize].cancel(ticket) {
             Some(_) => state.usage.record_waiting(ticket.client, self.bytes, 0),
             None => state.usage.record(ticket.client, self.bytes, 0),
         });
@@ -331,6 +354,19 @@ mod tests {
     use futures::future::BoxFuture;
 
     use super::*;
+
+    #[test]
+    fn work_that_has_begun_passes_new_work_but_not_its_principals_threshold() {
+        let semaphore = Semaphore::new(15, Sharing::SoftThreshold(2.0));
+        let [mut held, mut new, mut begun] = [(); 3].map(|()| semaphore.permit(Client::default()));
+        assert!(held.try_grow(10));
+        let (mut new, mut begun) = (Box::pin(new.grow(10)), Box::pin(begun.grow_first(10)));
+        assert!(new.as_mut().now_or_never().is_none() && begun.as_mut().now_or_never().is_none());
+        let mut other = semaphore.permit(Client::default().with(Some("other"), None));
+        assert!(other.grow(1).now_or_never().is_some());
+        drop((held, other));
+        assert!(begun.now_or_never().is_some() && new.now_or_never().is_none());
+    }
 
     fn own(key: &str) -> Client {
         Client::default().with(Some(key), None)
@@ -438,6 +474,6 @@ mod tests {
         assert_eq!(semaphore.used_bytes(), 6);
         drop((holder, small));
         assert_eq!(semaphore.used_bytes(), 0);
-        assert!(semaphore.state.lock().queue.is_empty());
+        assert!(semaphore.state.lock().queues.iter().all(Queue::is_empty));
     }
 }

@@ -24,7 +24,7 @@ use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 
 use super::pace::Pace;
-use super::turnstile::Turn;
+use super::turnstile::{Turn, Turnstile};
 
 /// The fixed cost of a request, in addition to its bytes.
 const REQUEST_BYTES: u64 = 16 << 10;
@@ -72,16 +72,22 @@ pub(crate) struct Permit {
     spread: Mutex<Spread>,
 }
 
+/// Which holders have a write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    Most,
+    Cover,
+}
+
 /// How far a live write has got on its way to the holders.
 #[derive(Default)]
-enum Spread {
-    #[default]
-    Begun,
-    InTurn(Turn),
-    /// Most holders had it by then.
-    Done(Moment),
-    /// The turnstile has judged that time.
-    DoneInTurn,
+struct Spread {
+    turn: Option<Turn>,
+    /// Where it has had its turn.
+    turnstile: Option<Arc<Turnstile>>,
+    most_time: Option<Duration>,
+    /// Once it is covered: the time that this counts as, or none if the turnstile has judged that.
+    time: Option<Duration>,
 }
 
 impl Limiter {
@@ -143,7 +149,8 @@ impl Limiter {
     /// Admits optional work for another server, if the limit has not been reached.
     pub(crate) fn try_admit(self: &Arc<Self>, bytes: usize) -> Option<Permit> {
         let has_room = self.in_flight.used_bytes() < self.state.lock().limit_bytes();
-        has_room.then(|| self.force(Client::default(), bytes))
+        let mut permit = self.empty(Client::default());
+        (has_room && permit.place.try_grow(weight(bytes))).then_some(permit)
     }
 
     /// Admits a request, however long it must queue.
@@ -153,10 +160,11 @@ impl Limiter {
         permit
     }
 
-    /// Counts a request that was admitted earlier and gave its permit back, even if there is no room.
-    pub(crate) fn force(self: &Arc<Self>, client: Client, bytes: usize) -> Permit {
+    /// Admits the next step of a request that has begun. A refusal would waste the earlier ones, so it goes
+    /// before the new requests, and it is they that are shed.
+    pub(crate) async fn resume(self: &Arc<Self>, client: Client, bytes: usize) -> Permit {
         let mut permit = self.empty(client);
-        permit.place.resize(weight(bytes));
+        permit.place.grow_first(weight(bytes)).await;
         permit
     }
 
@@ -223,26 +231,52 @@ impl Permit {
         self
     }
 
-    pub(super) fn hold(&mut self, turn: Turn) {
-        *self.spread.get_mut() = Spread::InTurn(turn);
+    /// Makes room for further work. It has none while it waits, or all could wait for each other.
+    pub(crate) async fn enlarge(&mut self, bytes: usize) {
+        if weight(bytes) > self.place.bytes() {
+            self.place.resize(0);
+            self.place.grow_first(weight(bytes)).await;
+        }
     }
 
-    /// Notes that most holders have this write, which ends its turn.
-    pub(crate) fn note_spread(&self) {
-        let mut spread = self.spread.lock();
-        match *spread {
-            Spread::Begun => *spread = Spread::Done(self.limiter.context.env.now()),
-            Spread::InTurn(_) => *spread = Spread::DoneInTurn,
-            Spread::Done(_) | Spread::DoneInTurn => {}
+    pub(super) fn hold(&mut self, turn: Turn) {
+        self.spread.get_mut().turn = Some(turn);
+    }
+
+    /// Notes how far this write has got. Its turn lasts until its cover, or the queues of the slower disks could
+    /// grow without end. But that wait counts only half, since it may be for a few that no window makes quicker.
+    pub(crate) fn note_spread(&self, reach: Reach) {
+        let (Some((started_at, _)), spread) = (self.start, &mut *self.spread.lock()) else {
+            return;
+        };
+        let took = self.limiter.context.env.since(started_at);
+        let time = (took / 2).max(*spread.most_time.get_or_insert(took));
+        match (reach, spread.turn.take_if(|_| reach == Reach::Cover)) {
+            (Reach::Most, _) => spread.turn.iter_mut().for_each(Turn::leave_link),
+            (Reach::Cover, None) => _ = spread.time.get_or_insert(time),
+            (Reach::Cover, Some(turn)) => {
+                spread.turnstile = Some(turn.end(time));
+                spread.time = Some(Duration::ZERO);
+            }
+        }
+    }
+
+    /// Notes that a write has ended after its client left. If it was late, it narrows the window whatever the pace
+    /// says, since that may have taken a standing queue for a slow disk.
+    pub(crate) fn note_waste(&self) {
+        let Context { env, settings, .. } = &*self.limiter.context;
+        let is_late = |(at, _)| env.since(at) > TARGETS_IN_WRITE * settings.queue_delay();
+        if let Some(turnstile) = &self.spread.lock().turnstile
+            && self.start.is_some_and(is_late)
+        {
+            turnstile.note_waste(self.place.bytes());
         }
     }
 
     /// Stops the clock of a request that was never served, and so has delivered nothing.
     pub(crate) fn abandon(&mut self) {
         self.start = None;
-        if let Spread::InTurn(turn) = std::mem::take(self.spread.get_mut()) {
-            turn.abandon();
-        }
+        self.spread.get_mut().turn.take().into_iter().for_each(Turn::abandon);
     }
 
     /// Ends the request, and lowers the limit to its minimum. The bytes count as in flight until
@@ -261,17 +295,14 @@ impl Drop for Permit {
         let Some((started_at, delivered_before)) = self.start else { return };
         let context = &self.limiter.context;
         let now = context.env.now();
-        let latency = match *self.spread.get_mut() {
-            Spread::Begun | Spread::InTurn(_) => now - started_at,
-            Spread::Done(at) => ((now - started_at) / TARGETS_IN_WRITE).max(at - started_at),
-            Spread::DoneInTurn => (now - started_at) / TARGETS_IN_WRITE,
-        };
+        let took = now - started_at;
+        let latency = self.spread.get_mut().time.map_or(took, |it| it.max(took / TARGETS_IN_WRITE));
         let network_time = ROUND_TRIPS * context.peers.least_round_trip();
         let left_bytes = self.limiter.in_flight.used_bytes() - self.place.bytes();
         self.limiter.update(|state| {
             state.pace.set_network_time(network_time);
             state.pace.note(self.place.bytes(), latency, delivered_before, left_bytes);
-            state.latest_time = now - started_at;
+            state.latest_time = took;
             state.note_in_flight(left_bytes, now);
         });
     }

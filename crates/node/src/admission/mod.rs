@@ -8,7 +8,7 @@
 //! - Bulk writes go last in the link queue. Where they fill other queues, such as a disk's, while
 //!   the set has live writes, they [back off](backoff).
 //! - Where links or processors are too slow for that, live writes also wait at a [`turnstile`].
-//!   Small values have one of their own, while the link is full or their clients are [giving up](departures).
+//!   Small values have one of their own, while the link is full.
 //! - A [`Buffer`] applies all this to one value as it arrives.
 //! - Deletes of many keys, and small values with long headers, are admitted by what their [`records`] cost the leader.
 //!
@@ -17,7 +17,6 @@
 
 mod backoff;
 mod buffer;
-mod departures;
 mod limiter;
 mod pace;
 mod records;
@@ -39,10 +38,8 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::WriteClasses;
 
 pub(crate) use self::buffer::{Buffer, WRITE_OVERHEAD_BYTES};
-pub(crate) use self::departures::Awaited;
-use self::departures::Departures;
-pub(crate) use self::limiter::{Limiter, Permit};
-pub(crate) use self::records::{RecordAdmission, RecordPermit};
+pub(crate) use self::limiter::{Limiter, Permit, Reach};
+pub(crate) use self::records::RecordAdmission;
 use self::stretch::Stretch;
 use self::turnstile::Turnstile;
 
@@ -83,7 +80,6 @@ pub(crate) struct WriteAdmission {
     turnstile: Arc<Turnstile>,
     small_turnstile: Arc<Turnstile>,
     stretch: Mutex<Stretch>,
-    departures: Arc<Departures>,
 }
 
 /// The writes of one class.
@@ -123,12 +119,7 @@ impl WriteAdmission {
                 FIRST_SMALL_WINDOW_BYTES,
             ),
             stretch: Mutex::new(Stretch::new(Moment::ZERO, Default::default())),
-            departures: Departures::new(&context.env),
         })
-    }
-
-    pub(crate) fn watch_client(&self) -> Awaited {
-        self.departures.watch()
     }
 
     /// Where a live pack must wait, if anywhere, and what it weighs there.
@@ -137,8 +128,7 @@ impl WriteAdmission {
             return Some((&self.turnstile, bytes));
         }
         let fills_link = self.turnstile.link_window().is_some_and(|it| self.memory_bytes() > it);
-        (fills_link || self.departures.are_many())
-            .then(|| (&self.small_turnstile, limiter::weight(bytes as usize)))
+        fills_link.then(|| (&self.small_turnstile, limiter::weight(bytes as usize)))
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
@@ -276,18 +266,16 @@ impl WriteAdmission {
         limiter.within(timeout, client, admit).await.ok_or(Error::Overloaded)
     }
 
-    /// Starts the clock for `bytes` that have been admitted, whose permit may have been given back since.
-    fn start(
-        &self,
-        client: Client,
-        class: WriteClass,
-        bytes: usize,
-        permit: Option<Permit>,
-    ) -> Permit {
-        let queue = self.queue(class);
-        *queue.last_started_at.lock() = Some(self.context.env.now());
+    /// Admits a pack that has arrived, and gave its permit back while it waited for its client or its turn.
+    async fn resume(&self, client: Client, class: WriteClass, bytes: usize) -> Result<Permit> {
+        let resume = pin!(self.queue(class).limiter.resume(client, bytes));
+        let resume = self.count_wait(class, bytes, resume);
+        self.context.env.timeout(BULK_TIMEOUT, resume).await.ok_or(Error::Overloaded)
+    }
+
+    fn note_start(&self, class: WriteClass, bytes: usize) {
+        *self.queue(class).last_started_at.lock() = Some(self.context.env.now());
         self.context.counters.admitted_bytes.of(class).inc_by(bytes as u64);
-        permit.unwrap_or_else(|| queue.limiter.force(client, bytes)).start()
     }
 
     /// Awaits a step of admission, and counts the write as held back unless that is ready at once.

@@ -5,8 +5,8 @@
 //! *window* of values is dispersed at once. The others wait here, where they cost the links nothing,
 //! even if their clients leave. A burst therefore only waits, however small the window is.
 //!
-//! A value leaves the window once most holders have it. It has then used its links, processors and disks, and
-//! only waits for stragglers and the leader. Holding others back would not make that any shorter.
+//! A value leaves the links' window once most holders have it, and the other once it is covered. It has then
+//! used its links, processors and disks, and only waits for the leader.
 //!
 //! Once the line is long and late, or a client has left it, the newest value goes first, since its
 //! client will still be there for the answer. Only a value that has been passed over for seconds, in
@@ -57,11 +57,17 @@ pub(super) struct Turn {
     number: u64,
     /// When its write was started, and how much had been delivered by then.
     start: Option<(Moment, u64)>,
+    /// The time that it counts as, if not all that it has taken.
+    time: Option<Duration>,
+    bytes: u64,
+    has_left_link: bool,
 }
 
 struct State {
     /// `None` while the link's rate is unknown.
     link_window_bytes: Option<u64>,
+    /// The admitted bytes that most holders have, and that no longer count against that window.
+    spread_bytes: u64,
     pace: Pace,
     late_after: Duration,
     patience: Duration,
@@ -113,6 +119,20 @@ impl Turnstile {
         self.state.lock().link_window_bytes
     }
 
+    /// Takes a wasted write's place out of the window, and what that write may have added to it.
+    pub(super) fn note_waste(&self, bytes: u64) {
+        let pace = &mut self.state.lock().pace;
+        pace.narrow(pace.window_bytes().saturating_sub(2 * bytes));
+    }
+
+    pub(super) fn delivered_bytes(&self) -> u64 {
+        self.state.lock().pace.delivered_bytes()
+    }
+
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.env.now() < self.state.lock().overloaded_until
+    }
+
     pub(super) fn has_line(&self) -> bool {
         self.state.lock().lines.values().any(|line| !line.waiting.is_empty())
     }
@@ -156,7 +176,15 @@ impl Turnstile {
     ) -> impl Future<Output = Result<Turn>> + use<> {
         let (number, admitted) =
             self.state.lock().join(client, bytes, may_be_passed, self.env.now());
-        let turn = Turn { turnstile: self.clone(), client, number, start: None };
+        let turn = Turn {
+            turnstile: self.clone(),
+            client,
+            number,
+            start: None,
+            time: None,
+            bytes,
+            has_left_link: false,
+        };
         async { admitted.await.map(|()| turn).map_err(|_| Error::Overloaded) }
     }
 }
@@ -169,6 +197,20 @@ impl Turn {
         self
     }
 
+    /// Notes that most holders have its value.
+    pub(super) fn leave_link(&mut self) {
+        if !std::mem::replace(&mut self.has_left_link, true) {
+            let mut state = self.turnstile.state.lock();
+            state.spread_bytes += self.bytes;
+            state.advance(self.turnstile.env.now());
+        }
+    }
+
+    pub(super) fn end(mut self, time: Duration) -> Arc<Turnstile> {
+        self.time = Some(time);
+        self.turnstile.clone()
+    }
+
     /// Ends a turn whose write was never made, and so says nothing about the cluster.
     pub(super) fn abandon(mut self) {
         self.start = None;
@@ -178,7 +220,10 @@ impl Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         let Turnstile { env, state } = &*self.turnstile;
-        state.lock().leave(self.client, self.number, self.start, env.now());
+        let outcome = self.start.map(|(at, before)| (self.time.unwrap_or(env.since(at)), before));
+        let mut state = state.lock();
+        state.spread_bytes -= if self.has_left_link { self.bytes } else { 0 };
+        state.leave(self.client, self.number, outcome, env.now());
     }
 }
 
@@ -192,6 +237,7 @@ impl State {
     fn new(settings: &Settings) -> State {
         State {
             link_window_bytes: None,
+            spread_bytes: 0,
             pace: Pace::new(
                 settings.queue_delay(),
                 LEAST_WINDOW_BYTES,
@@ -224,14 +270,20 @@ impl State {
         (number, admitted)
     }
 
-    fn leave(&mut self, client: Client, number: u64, start: Option<(Moment, u64)>, now: Moment) {
+    fn leave(
+        &mut self,
+        client: Client,
+        number: u64,
+        outcome: Option<(Duration, u64)>,
+        now: Moment,
+    ) {
         let admitted_bytes = self.admitted_bytes();
         let principal = client.group(Tier::Principal);
         let Some(line) = self.lines.get_mut(principal) else { return };
         if let Some(bytes) = line.admitted.remove(&number) {
             line.admitted_bytes -= bytes;
-            if let Some((at, delivered_before)) = start {
-                self.pace.note(bytes, now - at, delivered_before, admitted_bytes - bytes);
+            if let Some((time, delivered_before)) = outcome {
+                self.pace.note(bytes, time, delivered_before, admitted_bytes - bytes);
             }
         }
         if let Ok(at) = line.waiting.binary_search_by_key(&number, |it| it.number) {
@@ -250,7 +302,8 @@ impl State {
 
     /// Admits values until the window is full. The last may overfill it, so none is too large.
     fn advance(&mut self, now: Moment) {
-        let window_bytes = self.link_window_bytes.unwrap_or(u64::MAX).min(self.pace.window_bytes());
+        let of_link = self.link_window_bytes.map_or(u64::MAX, |it| it + self.spread_bytes);
+        let window_bytes = of_link.min(self.pace.window_bytes());
         while self.admitted_bytes() <= window_bytes && self.decide_one(now).is_some() {}
     }
 

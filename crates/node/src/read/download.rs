@@ -19,9 +19,10 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use shardwright_api::{Client, Error, Name, Refusal, Result};
 use shardwright_core::model::ids::PackId;
-use shardwright_env::{LinkQueue, Rank, Transfer};
+use shardwright_env::{Rank, Transfer};
 use shardwright_runtime::rpc::peers::SMALL_BYTES;
 use shardwright_runtime::settings::PACKS_IN_SEGMENT;
+use tokio::sync::oneshot;
 
 use super::Reader;
 use super::chunks::{Chunk, Remaining};
@@ -75,6 +76,9 @@ impl DownloadStream {
         bytes: u64,
         rank: Rank,
     ) -> Result<Option<DownloadStream>> {
+        if reader.context.peers.outbound.is_paced() && bytes >= SMALL_BYTES {
+            reader.answers_for(rank).admit(client, 0).await?;
+        }
         if bytes > reader.context.settings.pack_bytes {
             reader.ask_at_once(&remaining.lease);
         }
@@ -115,12 +119,53 @@ impl DownloadStream {
         let batches = stream::try_unfold(self, async |mut download| -> Result<_> {
             let rank = download.rank();
             let Some(pieces) = download.next().await? else { return Ok(None) };
-            Ok(Some((
-                paced(&download.reader.context.peers.outbound, pieces, rank).map(Ok),
-                download,
-            )))
+            Ok(Some((download.paced(pieces, rank).map(Ok), download)))
         });
         batches.try_flatten().boxed()
+    }
+
+    /// Yields some bytes as the link has time for them. Each piece has a permit while it waits for the link, and
+    /// none while it waits for the client.
+    fn paced(&self, pieces: Vec<Bytes>, rank: Rank) -> impl Stream<Item = Bytes> + use<> {
+        let link = &self.reader.context.peers.outbound;
+        let bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
+        if !link.is_paced() || bytes < SMALL_BYTES {
+            link.charge(bytes);
+            return stream::iter(pieces).left_stream();
+        }
+        let (reader, client) = (self.reader.clone(), self.client);
+        let weight = (bytes + self.owed_bytes).min(Transfer::PIECE_BYTES as u64) as usize;
+        let state = (VecDeque::from(pieces), link.transfer(rank, bytes));
+        let next = move |(mut pieces, mut transfer): (VecDeque<Bytes>, Transfer)| {
+            let (limiter, env) = (reader.answers_for(rank).clone(), reader.context.env.clone());
+            async move {
+                let first = pieces.front_mut()?;
+                let piece = match first.len() > Transfer::PIECE_BYTES {
+                    true => first.split_to(Transfer::PIECE_BYTES),
+                    false => pieces.pop_front()?,
+                };
+                let bytes = piece.len() as u64;
+                let mut turn = Box::pin(async move {
+                    let _permit = limiter.resume(client, weight).await;
+                    transfer.take(bytes).await;
+                    transfer
+                });
+                if let Some(transfer) = turn.as_mut().now_or_never() {
+                    return Some((piece, (pieces, transfer)));
+                }
+                // This future is not polled while its client does not read.
+                let (mut done, is_done) = oneshot::channel();
+                env.spawn(async move {
+                    tokio::select! {
+                        biased;
+                        () = done.closed() => {}
+                        transfer = turn => drop(done.send(transfer)),
+                    }
+                });
+                Some((piece, (pieces, is_done.await.ok()?)))
+            }
+        };
+        stream::unfold(state, next).right_stream()
     }
 
     /// The link queue serves the oldest first. Only the first `pack_bytes` are as old as the
@@ -223,30 +268,6 @@ impl DownloadStream {
         let fetch = fetch_with_retries(self.reader.clone(), self.client, chunk, bytes, self.rank());
         self.reader.spawn_for_request(fetch).boxed()
     }
-}
-
-/// Yields some bytes as the link has time for them.
-fn paced(
-    link: &Arc<LinkQueue>,
-    pieces: Vec<Bytes>,
-    rank: Rank,
-) -> impl Stream<Item = Bytes> + use<> {
-    let bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
-    if !link.is_paced() || bytes < SMALL_BYTES {
-        link.charge(bytes);
-        return stream::iter(pieces).left_stream();
-    }
-    let transfer = link.transfer(rank, bytes);
-    let next = async |(mut pieces, mut transfer): (VecDeque<Bytes>, Transfer)| {
-        let first = pieces.front_mut()?;
-        let piece = match first.len() > Transfer::PIECE_BYTES {
-            true => first.split_to(Transfer::PIECE_BYTES),
-            false => pieces.pop_front()?,
-        };
-        transfer.take(piece.len() as u64).await;
-        Some((piece, (pieces, transfer)))
-    };
-    stream::unfold((pieces.into(), transfer), next).right_stream()
 }
 
 /// Fetches the start of a chunk. The response has begun and cannot be refused any more, so this

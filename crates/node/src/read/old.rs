@@ -27,14 +27,24 @@ impl Reader {
         if self.age_of(value) >= OLD { Class::Old } else { Class::Live }
     }
 
-    /// The limiter that admits a read. One burst of new segments may take the link for longer than old
-    /// values do, which have all the time before and after it.
+    /// The limiter that admits a fetch.
     pub(super) fn limiter_for(&self, rank: Rank) -> &Arc<Limiter> {
-        if rank.class == Class::Old {
-            self.old_limiter.hold_to_link();
-            return &self.old_limiter;
-        }
-        self.limiter.fit_link();
-        &self.limiter
+        fitted([&self.limiter, &self.old_limiter], rank)
     }
+
+    /// The limiter that admits an answer to a paced link.
+    pub(super) fn answers_for(&self, rank: Rank) -> &Arc<Limiter> {
+        fitted(self.answers.each_ref(), rank)
+    }
+}
+
+/// One burst of new segments may take the link for longer than old values do, which have all the time before
+/// and after it.
+fn fitted([new, old]: [&Arc<Limiter>; 2], rank: Rank) -> &Arc<Limiter> {
+    if rank.class == Class::Old {
+        old.hold_to_link();
+        return old;
+    }
+    new.fit_link();
+    new
 }

@@ -18,6 +18,7 @@ use shardwright_core::model::seal::whole_blocks;
 use shardwright_core::policy::health::Work;
 use shardwright_env::{Class, Lane, Moment, Rank};
 use shardwright_erasure::{Code, CodeRow, PackLayout};
+use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request};
 use shardwright_runtime::rpc::peers::CallId;
 
@@ -172,15 +173,17 @@ impl<'a> StripeRead<'a> {
         let (lane, shape) = (lane_of(self.rank), reader.context.identity.shape);
         let transfer = self.transfer_time();
         let mut degraded = !self.ask_for_wanted().await;
-        let started = env.now();
-        let observe = || reader.observe(lane, env.since(started).saturating_sub(transfer));
+        let mut started = env.now();
         let mut timer = env.sleep(reader.hedge_after(lane) + transfer);
         let mut last_wait = false;
         while let Some(missing) = self.missing()
             && !(degraded && self.rows_with(&missing).len() >= self.threshold())
         {
-            if degraded {
-                self.ask_until(self.threshold());
+            // A wait for this server's own link makes nobody late.
+            if degraded && let Some(waited) = self.ask_until(self.threshold()).await {
+                started += waited;
+                timer = env.sleep(reader.hedge_after(lane) + transfer);
+                continue;
             }
             let reply = tokio::select! {
                 biased;
@@ -195,7 +198,7 @@ impl<'a> StripeRead<'a> {
             } else if self.is_only_queued(last_wait) {
                 timer = env.sleep(reader.reply_timeout(lane) + transfer);
             } else if last_wait {
-                observe();
+                reader.observe(lane, env.since(started).saturating_sub(transfer));
                 return Err(TooFew);
             } else if let wait =
                 reader.further_wait(lane, self.cost_of_hedging(&missing), env.since(started))
@@ -210,14 +213,15 @@ impl<'a> StripeRead<'a> {
                 // Each round may pick only silent servers too, so when time is running out, ask
                 // them all.
                 let is_urgent = env.since(started) > reader.longest_hedge(lane) * 2 + transfer;
-                self.ask_until(if is_urgent { shape.servers() } else { self.threshold() });
+                let count = if is_urgent { shape.servers() } else { self.threshold() };
+                started += self.ask_until(count).await.unwrap_or_default();
                 last_wait = !shape.rows().any(|row| self.may_ask(row, &missing, false));
                 let wait =
                     if last_wait { reader.reply_timeout(lane) } else { reader.hedge_after(lane) };
                 timer = env.sleep(wait + transfer);
             }
         }
-        observe();
+        reader.observe(lane, env.since(started).saturating_sub(transfer));
         self.finish()
     }
 
@@ -312,10 +316,11 @@ impl<'a> StripeRead<'a> {
 
     /// Asks more servers for the columns of the pieces that are not coming, until it can count on this
     /// many rows. Servers that seem to be down are not asked: if the others are too few, the caller falls
-    /// back on the upper layers.
-    fn ask_until(&mut self, count: usize) {
+    /// back on the upper layers. Each is asked when the inbound link has time, and replies are taken meanwhile.
+    /// Returns how long that took, if it had to wait.
+    async fn ask_until(&mut self, count: usize) -> Option<Duration> {
         let lost = self.missing_pieces().filter(|(row, piece)| !self.counts_on(*row, piece));
-        let Some(columns) = hull(lost.map(|it| &it.1)) else { return };
+        let columns = hull(lost.map(|it| &it.1))?;
         let rows = || self.reader.context.identity.shape.rows();
         let counted = rows().filter(|&row| self.counts_on(row, &columns)).count();
         let quick = rows().filter(|&row| self.may_ask(row, &columns, true));
@@ -323,10 +328,27 @@ impl<'a> StripeRead<'a> {
             |&row: &_| self.may_ask(row, &columns, false) && !self.is_worth_asking(row, true);
         let chosen = quick.chain(rows().filter(is_slow)).take(count.saturating_sub(counted));
         let blocks = self.stripe.blocks_for(&columns, None);
-        for row in Vec::from_iter(chosen) {
-            self.reader.context.peers.inbound.charge(blocks.len() as u64);
+        let Context { env, peers, .. } = &*self.reader.context;
+        let bytes = blocks.len() as u64;
+        let turns = Vec::from_iter(
+            chosen.map(|row| (row, peers.turn_to_receive(self.server(row), self.rank, bytes))),
+        );
+        let (began, mut has_waited) = (env.now(), false);
+        for (row, mut turn) in turns {
+            while (&mut turn).now_or_never().is_none() {
+                has_waited = true;
+                tokio::select! {
+                    biased;
+                    Some(reply) = self.replies.next() => { self.take(reply); }
+                    () = &mut turn => break,
+                }
+                if self.missing().is_none() {
+                    return Some(env.since(began));
+                }
+            }
             self.ask(row, blocks.clone());
         }
+        has_waited.then(|| env.since(began))
     }
 
     /// A row is asked again only for more columns, and only while it has let nobody down.

@@ -169,7 +169,8 @@ async fn flush_group(
     let mut batch = Err(Error::Corrupted);
     for _ in 0..PACKINGS {
         let packed = Packed::new(writes.iter().map(|write| write.pending.clone()).collect());
-        let on_spread = || writes.iter().flat_map(|it| &it.permit).for_each(Permit::note_spread);
+        let on_spread =
+            |reach| writes.iter().flat_map(|it| &it.permit).for_each(|it| it.note_spread(reach));
         batch = gateway.commit_batch(packed, class, &mut window, &on_spread).await;
         if !matches!(batch, Err(Error::Corrupted)) {
             break;
@@ -185,7 +186,9 @@ async fn flush_group(
     for (at, write) in writes.into_iter().enumerate() {
         let committed =
             batch.clone().map(|(pack, results)| Committed { result: results[at], pack, offset });
-        drop(write.client.send(committed));
+        if write.client.send(committed).is_err() {
+            write.permit.iter().for_each(Permit::note_waste);
+        }
         offset += write.pending.value.stored_len() as u32;
     }
 }

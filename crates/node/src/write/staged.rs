@@ -37,7 +37,7 @@ impl StagedMoves {
             env.blocking(move || Packed::new(vec![PendingWrite::moving(copy, level)])).await;
         let (rank, started) = (gateway.rank_of_pack(Lane::Background, &pack.bytes), env.now());
         let covered =
-            gateway.in_time(gateway.cover_pack(set, id, &pack, Purpose::Upkeep, rank, &|| ()));
+            gateway.in_time(gateway.cover_pack(set, id, &pack, Purpose::Upkeep, rank, &|_| ()));
         let covered = covered.await?.map_err(|_| not_stored())?;
         gateway.have_verified(set, id, &covered, env.since(started)).await?;
         writes.all.iter_mut().flat_map(|it| &mut it.slices).for_each(|it| it.number = id.number);

@@ -1,7 +1,7 @@
 //! Writes without a value: deletes, the steps of uploads, and administrators' actions.
 //!
-//! They are admitted by a budget in which buckets take turns, and a batch also by its record's size. A record that has been proposed cannot be
-//! called back, so a write keeps its reservation until it is decided, even if its client has gone.
+//! Each takes a permit for its record, for which buckets take turns. A record that has been proposed cannot be
+//! called back, so a write keeps its permit until it is decided, even if its client has gone.
 
 use std::sync::Arc;
 
@@ -9,42 +9,37 @@ use shardwright_api::{
     Change, Client, Command, Error, Position, Receipt, Refusal, Result, Versioning,
 };
 use shardwright_core::model::record::Action;
-use shardwright_env::{Class, Env};
-use shardwright_runtime::budget::{Budget, Reservation};
+use shardwright_env::Class;
+use shardwright_runtime::budget::Reservation;
 use shardwright_runtime::errors;
 use tokio::sync::oneshot;
 
 use super::Gateway;
-use super::pack::{Packed, PendingWrite};
-use crate::admission::{Permit, RecordPermit, WRITE_OVERHEAD_BYTES};
+use super::pack::{Packed, PendingWrite, size_in_record};
+use crate::admission::Permit;
 
-const MEMORY_BYTES: u64 = 32 << 20;
-/// How much one bucket may have of the memory that the others have left.
-const BUCKET_PERCENT: u64 = 75;
 /// Deleting or configuring a bucket counts as this many writes, for the work that it is to apply.
 const BUCKET_CHANGE_WRITES: usize = 256;
 
 type Results = Arc<[Result<Receipt, Refusal>]>;
 
-pub(super) fn memory(env: &Env) -> Budget {
-    Budget::with_threshold(env.clone(), MEMORY_BYTES, BUCKET_PERCENT)
-}
-
-fn client_for(bucket: Option<&str>) -> Client {
-    Client::default().with(bucket, None)
+/// A bucket's batches count as a principal of their own, so that its encoder's deletes do not wait behind them.
+fn client_for(bucket: Option<&str>, writes: usize) -> Client {
+    Client::default().with(bucket, (writes > 1).then_some(""))
 }
 
 impl Gateway {
     /// Performs a client's command that has no value, such as a delete.
     pub(crate) async fn execute(self: &Arc<Self>, command: Command) -> Result<Receipt> {
         self.order.room().check_write(self.adds_rows(&command))?;
-        let memory = self.admit_valueless(client_for(command.bucket()), 1).await?;
+        let client = client_for(command.bucket(), 1);
         // A multipart command's layout can be tens of kilobytes, so it gets a record of its own.
         if let Command::Multipart { .. } = command {
             let write = PendingWrite::valueless(Action::Client(command));
-            return Ok(self.commit_alone(vec![write], memory, None).await?[0]?);
+            return Ok(self.commit_alone(client, 1, vec![write]).await?[0]?);
         }
-        self.write_valueless(command, memory, None).await
+        let permit = self.records.admit(client, 1, size_in_record(&command)).await?;
+        self.write_valueless(command, permit.into_place(), None).await
     }
 
     /// Performs a write that has no value, in one batch with whichever others are waiting.
@@ -65,16 +60,14 @@ impl Gateway {
     ) -> Result<Vec<Result<Receipt, Refusal>>> {
         let Some(first) = commands.first() else { return Ok(Vec::new()) };
         self.order.room().check_write(commands.iter().any(|command| self.adds_rows(command)))?;
-        let client = client_for(first.bucket());
+        let client = client_for(first.bucket(), commands.len());
         let writes =
             Vec::from_iter(commands.into_iter().map(Action::Client).map(PendingWrite::valueless));
         let bytes: u64 = writes.iter().map(PendingWrite::record_bytes).sum();
         if writes.len() > 1 && bytes > self.order.record_limit().bytes() {
             return Err(Error::TooManyDeletes);
         }
-        let permit = self.records.admit(client, bytes).await?;
-        let memory = self.admit_valueless(client, writes.len()).await?;
-        Ok(self.commit_alone(writes, memory, permit).await?.to_vec())
+        Ok(self.commit_alone(client, writes.len(), writes).await?.to_vec())
     }
 
     /// Commits an administrator's action, in a batch of its own.
@@ -90,9 +83,9 @@ impl Gateway {
             },
             _ => (None, 1),
         };
-        let memory = self.admit_valueless(client_for(bucket), writes).await?;
+        let client = client_for(bucket, 1);
         let write = PendingWrite::valueless(action);
-        Ok(self.commit_alone(vec![write], memory, None).await?[0]?.position)
+        Ok(self.commit_alone(client, writes, vec![write]).await?[0]?.position)
     }
 
     /// In a bucket with versions a delete adds a marker, and so must not use the voters' reserve.
@@ -101,23 +94,20 @@ impl Gateway {
         self.order.config_of(&key.bucket).is_some_and(|it| it.versioning != Versioning::Off)
     }
 
-    async fn admit_valueless(&self, client: Client, writes: usize) -> Result<Reservation> {
-        let bytes = writes as u64 * WRITE_OVERHEAD_BYTES;
-        self.valueless_memory.reserve_for(client, bytes).await
-    }
-
-    /// Commits writes as one batch, in a task that keeps their memory and their permit until it has ended.
+    /// Commits writes as one batch, which counts as so many, in a task that keeps their permit until it has ended.
     async fn commit_alone(
         self: &Arc<Self>,
+        client: Client,
+        count: usize,
         writes: Vec<PendingWrite>,
-        memory: Reservation,
-        permit: Option<RecordPermit>,
     ) -> Result<Results> {
+        let bytes = writes.iter().map(PendingWrite::record_bytes).sum();
+        let permit = self.records.admit(client, count, bytes).await?;
         let packed = Packed::new(writes);
         let (gateway, (client, committed)) = (self.clone(), oneshot::channel());
         self.context.env.spawn(async move {
-            let batch = gateway.commit_batch(packed, Class::Live, &mut None, &|| ()).await;
-            drop((memory, permit));
+            let batch = gateway.commit_batch(packed, Class::Live, &mut None, &|_| ()).await;
+            drop(permit);
             drop(client.send(batch.map(|(_, results)| results)));
         });
         committed.await.unwrap_or_else(|_| Err(errors::stopping()))

@@ -201,7 +201,7 @@ impl Gateway {
             } else {
                 let rank = self.rank_of_pack(Lane::Background, bytes);
                 let Ok(pack) =
-                    self.cover_pack(set, id, &volume, Purpose::Upkeep, rank, &|| ()).await?
+                    self.cover_pack(set, id, &volume, Purpose::Upkeep, rank, &|_| ()).await?
                 else {
                     continue;
                 };

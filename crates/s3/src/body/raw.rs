@@ -286,6 +286,11 @@ impl RawBody {
         self.length.unwrap_or(u64::MAX).min(BLOCK_BYTES as u64) as usize
     }
 
+    /// How much of the body is on its way, if that is more than a connection holds unread.
+    pub fn coming_bytes(&self) -> Option<u64> {
+        self.body.left_bytes().filter(|&bytes| !self.awaits_continue && bytes > BLOCK_BYTES as u64)
+    }
+
     /// Discards what is left of the body, within bounds. Says whether the connection can carry
     /// another request.
     pub async fn drain(mut self) -> bool {

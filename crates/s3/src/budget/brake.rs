@@ -42,6 +42,10 @@ struct Account {
     refused: Box<[u64]>,
 }
 
+/// Marks a `SlowDown` for the rest of whose body the link has no time. Its connection ends with a reset.
+#[derive(Clone)]
+pub struct Unread;
+
 /// A request that has a body.
 #[derive(Clone, Copy)]
 pub struct Attempt {
@@ -59,13 +63,15 @@ impl Brake {
         })
     }
 
-    /// Counts a reply, and says until when to hold it, if at all. One that closes its connection has
-    /// left the body unread, and so is free.
+    /// Counts a reply, and says until when to hold it, if at all. One whose body was never sent
+    /// closes its connection, and is free.
     pub fn end(&self, attempt: Attempt, reply: &Reply) -> Option<Instant> {
         if reply.status().is_success() {
             self.stored(attempt);
         }
-        let is_counted = is_slow_down(reply) && !reply.headers().contains_key(CONNECTION);
+        let was_sent = !reply.headers().contains_key(CONNECTION)
+            || reply.extensions().get::<Unread>().is_some();
+        let is_counted = is_slow_down(reply) && was_sent;
         (is_counted && !self.pay_for_refusal(attempt, Instant::now())).then(|| attempt.began + HOLD)
     }
 
@@ -99,7 +105,7 @@ impl Account {
 }
 
 /// Any other 503 must be prompt, so that its client tries another server.
-fn is_slow_down(reply: &Reply) -> bool {
+pub fn is_slow_down(reply: &Reply) -> bool {
     let names_it =
         |body: &[u8]| str::from_utf8(body).is_ok_and(|it| it.contains("<Code>SlowDown<"));
     reply.status() == StatusCode::SERVICE_UNAVAILABLE

@@ -5,7 +5,7 @@
 //! [`shardwright_api::fair`] defines a client and the turns, [`crate::transport::eviction`] chooses whom to
 //! evict, and `pool` combines the two. A plain GET or PUT waits for no pool.
 
-mod brake;
+pub mod brake;
 pub mod documents;
 pub mod long_heads;
 pub mod pool;

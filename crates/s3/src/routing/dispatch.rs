@@ -9,7 +9,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODI
 use hyper::{HeaderMap, Method, StatusCode, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
-use shardwright_api::{Credential, Links, Name, Service, is_playlist};
+use shardwright_api::{Credential, Links, Name, Service, Way, is_playlist};
 
 use super::backup;
 use crate::auth::caller::Caller;
@@ -119,7 +119,19 @@ impl Dispatcher {
         }
         // Its holder could otherwise choose when it acts, by sending a body slowly.
         UrlExpiry::of(request).check(self.service.time())?;
+        let is_listing = request.head.method == Method::GET
+            && matches!(
+                operation,
+                Operation::Xml
+                    | Operation::ListVersions(_)
+                    | Operation::ListUploads(_)
+                    | Operation::Multipart(..)
+            );
         let reply = self.carry_out(operation, request, caller, payload, document).await?;
+        // Its memory is its permit, so only a few wait here.
+        if is_listing && let Some(answer) = reply.body().bytes() {
+            self.service.await_link(Way::Out, answer.len() as u64).await;
+        }
         Ok(match memory {
             Some(memory) => documents::attach(memory, reply),
             None => reply,

@@ -19,6 +19,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::{
     CALL_OFF_HEADER, ClusterIdentity, Error, Grantee, LEVEL_HEADER, Present, Right, Service, Time,
+    Way,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -35,6 +36,7 @@ use crate::body::raw::RawBody;
 use crate::body::{self, checksum};
 use crate::bucket::{config, modes, object_acl};
 use crate::budget::Budgets;
+use crate::budget::brake::{Unread, is_slow_down};
 use crate::budget::documents::{
     STATUS_BYTES, {self},
 };
@@ -69,7 +71,7 @@ use crate::write::{id, settling};
 pub struct Router {
     service: Arc<dyn Service>,
     domains: Vec<String>,
-    is_https: bool,
+    pub(crate) is_https: bool,
     region: Option<HeaderValue>,
     authenticator: Authenticator,
     dispatcher: Dispatcher,
@@ -295,7 +297,13 @@ impl Router {
             charge.answered(&mut reply);
         }
         entry.answered(&mut reply, raw_body.sent_bytes());
-        if !raw_body.drain().await || self.is_closing.load(Ordering::Relaxed) {
+        let is_unread = raw_body.coming_bytes().is_some_and(|bytes| {
+            is_slow_down(&reply) && self.service.await_link(Way::In, bytes).now_or_never().is_none()
+        });
+        if is_unread {
+            reply.extensions_mut().insert(Unread);
+        }
+        if is_unread || !raw_body.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         reply
@@ -502,7 +510,8 @@ impl Router {
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
         let bearer = (request.reads() && request.query.has("versionId")).then(|| caller.clone());
         modes::check_write(service, request, &mut payload).await?;
-        let visit = self.budgets.porch.visit(head);
+        let address = payload.connection().client_address();
+        let visit = self.budgets.porch.visit(head, self.is_https.then_some(address));
         let mut outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
         visit.end(&outcome);
         if let Some(Grantee::Token(token)) = payload.grantee

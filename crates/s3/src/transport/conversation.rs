@@ -23,8 +23,10 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use super::connections::{CloseSignal, Connection};
 use super::host::{Host, Link, Reception};
+use super::server::ROUND_TRIP;
 use super::socket::Latest;
 use super::wire::{Incoming, Wire};
+use crate::budget::brake::Unread;
 use crate::budget::porch::{APPEND_PATH, Verdict};
 use crate::encoder;
 use crate::encoder::agent::RefusedEncoder;
@@ -54,8 +56,8 @@ impl Host for Router {
         Box::new(self.budgets.stalls.count(connection))
     }
 
-    async fn receive(&self, read: &[u8], stream: &TcpStream) -> Reception {
-        match self.budgets.porch.wait(read, stream).await {
+    async fn receive(&self, read: &[u8], stream: &TcpStream, from: IpAddr) -> Reception {
+        match self.budgets.porch.wait(read, stream, self.is_https.then_some(from)).await {
             Verdict::Serve => Reception::Serve,
             Verdict::HasLeft => Reception::Close,
             Verdict::Refuse { is_append } => {
@@ -148,7 +150,14 @@ impl<'a> Conversation<'a, '_> {
             true => self.answer_encoder(request).await?,
             false => self.answer(request).await?,
         };
-        self.send(reply, manner).await
+        let is_unread = reply.extensions().get::<Unread>().is_some();
+        let goes_on = self.send(reply, manner).await?;
+        if is_unread {
+            // The reset could overtake the answer.
+            sleep(ROUND_TRIP).await;
+            *latest.lock() = Latest::Reset;
+        }
+        Ok(goes_on)
     }
 
     /// The next head, unless the connection should be closed in good order.

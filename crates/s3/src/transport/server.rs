@@ -32,7 +32,7 @@ use crate::encoder::opening::Handshake;
 use crate::limits::Limits;
 
 /// How long a closing server allows for a round trip to a client.
-const ROUND_TRIP: Duration = Duration::from_millis(250);
+pub(super) const ROUND_TRIP: Duration = Duration::from_millis(250);
 /// Accepting fails mostly for want of file descriptors, which takes a moment to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -192,24 +192,22 @@ async fn serve_connection(
         connection.attribute_to_address(source);
     }
 
-    if https.is_none() {
-        let reception = tokio::select! {
-            biased;
-            reception = host.receive(&opening.unread, &stream) => reception,
-            () = close_signal.wait() => Reception::Serve,
-        };
-        match reception {
-            Reception::Serve => {}
-            Reception::Close => return,
-            Reception::Answer(answer) => {
-                // A client that has left answers with a reset, and then its body need not be discarded.
-                if stream.write_all(&answer).await.is_ok()
-                    && timeout(ROUND_TRIP, hang_up(&stream)).await.is_err()
-                {
-                    close(stream, limits, close_signal).await;
-                }
-                return;
+    let reception = tokio::select! {
+        biased;
+        reception = host.receive(&opening.unread, &stream, connection.client_address()) => reception,
+        () = close_signal.wait() => Reception::Serve,
+    };
+    match reception {
+        Reception::Serve => {}
+        Reception::Close => return,
+        Reception::Answer(answer) => {
+            // A client that has left answers with a reset, and then its body need not be discarded.
+            if stream.write_all(&answer).await.is_ok()
+                && timeout(ROUND_TRIP, hang_up(&stream)).await.is_err()
+            {
+                close(stream, limits, close_signal).await;
             }
+            return;
         }
     }
     // These fail only on a connection that is already dead, which the first read will notice.

@@ -49,7 +49,7 @@ pub enum Latest {
     /// It is such a request in HTTP/1.0, and only the end of the connection will end its answer. Until
     /// the answer is whole, the connection is set to end with a reset, even if the server dies.
     Unframed,
-    /// It is refused, and its client reads no answers. The connection ends with a reset.
+    /// It is refused, and its client reads no answers or is to send no more. The connection ends with a reset.
     Reset,
 }
 

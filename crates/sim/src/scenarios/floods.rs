@@ -59,7 +59,12 @@ pub(super) fn gateway(cluster: &Cluster, number: u64) -> usize {
     number as usize % cluster.shape.servers()
 }
 
-async fn get(cluster: &Cluster, through: u64, value: Value, range: Range<u64>) -> Result<()> {
+pub(super) async fn get(
+    cluster: &Cluster,
+    through: u64,
+    value: Value,
+    range: Range<u64>,
+) -> Result<()> {
     let node = cluster.process(gateway(cluster, through)).expect("it runs").1;
     let span = Span::From { first: range.start, last: Some(range.end - 1) };
     let download = node.get(Client::default(), &Name::Key(key(value)), Some(span)).await?;
@@ -131,7 +136,7 @@ pub(super) fn count_done<T>(outcomes: &[Result<T>]) -> usize {
 }
 
 /// Reads 64 KiB at some place in one of the values.
-fn read_range<'a>(
+pub(super) fn read_range<'a>(
     cluster: &'a Cluster,
     values: &[Value],
     through: u64,
@@ -174,22 +179,18 @@ fn ranges_of_values_without_trees_are_served_and_harm_no_write() {
 
 #[test]
 fn ranges_of_large_values_without_trees_are_served_and_harm_no_write() {
-    super::expect_failure("whole-extents-move-the-lead", "the segments take", || {
-        on_old_values(8, (15, 1_500_000), |cluster, values| async move {
-            let ranges = offer(&cluster, (40, 10), |it| read_range(&cluster, &values, it));
-            let ranges = harming_no_segment(&cluster, (15, Duration::from_secs(2)), ranges).await;
-            assert!(count_done(&ranges) >= 360, "{} of 400 are served", count_done(&ranges));
-        })
+    on_old_values(8, (15, 1_500_000), |cluster, values| async move {
+        let ranges = offer(&cluster, (40, 10), |it| read_range(&cluster, &values, it));
+        let ranges = harming_no_segment(&cluster, (15, Duration::from_secs(2)), ranges).await;
+        assert!(count_done(&ranges) >= 360, "{} of 400 are served", count_done(&ranges));
     });
 }
 
 #[test]
 fn a_rush_on_values_without_trees_changes_no_leader() {
-    super::expect_failure("whole-extents-move-the-lead", "the leader has fallen", || {
-        on_old_values(2, (30, 1_500_000), |cluster, values| async move {
-            let ranges = offer(&cluster, (40, 4), |it| read_range(&cluster, &values, it));
-            keeping_the_leader(&cluster, ranges).await;
-        })
+    on_old_values(2, (30, 1_500_000), |cluster, values| async move {
+        let ranges = offer(&cluster, (40, 4), |it| read_range(&cluster, &values, it));
+        keeping_the_leader(&cluster, ranges).await;
     });
 }
 

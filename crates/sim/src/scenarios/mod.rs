@@ -49,6 +49,7 @@ mod old_reads;
 mod outdated_logs;
 mod overload;
 mod overruled;
+mod permits;
 mod quick_failovers;
 mod quorums;
 mod read_rounds;

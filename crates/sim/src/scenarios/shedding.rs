@@ -124,10 +124,6 @@ fn a_flood_on_disks_of_unequal_rates_is_held_to_what_covers_it() {
 /// holding writes back would make none quicker.
 #[test]
 fn no_line_forms_for_a_few_holders_that_are_slow_by_turns() {
-    super::expect_failure("starved-holders-make-a-line", "take 2 s or more", starve_by_turns);
-}
-
-fn starve_by_turns() {
     const SECONDS: u64 = 8;
     run_on_sizes(&[(9, 2)], Settings::default(), |cluster| async move {
         slow_disks(&cluster, 0).await;

@@ -67,6 +67,7 @@ fn voters_that_need_a_large_tail_fetch_it_once_and_keep_their_contact() {
 #[test]
 fn a_record_that_three_followers_hold_is_fetched_without_a_loss_of_contact() {
     static COLLECTED: AtomicBool = AtomicBool::new(false);
+    also_on(&[12, 16, 18, 20, 21, 24]);
     run_on_sizes(&[(9, 10)], Settings::default(), async |cluster: Arc<Cluster>| {
         end_disk_stalls(&cluster);
         check::recovers(&cluster).await;
@@ -181,17 +182,15 @@ async fn leave_a_megabyte(cluster: &Cluster, leader: usize, behind: &[usize]) {
 /// No server fails. The leader's link of 20 Mbit/s takes 2 s to carry a new record to eight followers.
 #[test]
 fn a_large_new_record_on_slow_links_deposes_no_leader() {
-    super::expect_failure("large-record-deposes-leaders", "elections followed", || {
-        run_on_sizes(&[(9, 2)], Settings::default(), async |cluster: Arc<Cluster>| {
-            end_disk_stalls(&cluster);
-            check::recovers(&cluster).await;
-            let leader = cluster.leader().expect("a leader");
-            let term = cluster.term(leader);
-            cluster.network.limit_links(2_500_000);
-            let write = pin!(write_a_megabyte(&cluster, leader));
-            select(write, pin!(cluster.sleep(MAJORITY_LIMIT))).await;
-            assert_eq!(cluster.term(leader), term, "elections followed");
-        })
+    run_on_sizes(&[(9, 2)], Settings::default(), async |cluster: Arc<Cluster>| {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let term = cluster.term(leader);
+        cluster.network.limit_links(2_500_000);
+        let write = pin!(write_a_megabyte(&cluster, leader));
+        select(write, pin!(cluster.sleep(MAJORITY_LIMIT))).await;
+        assert_eq!(cluster.term(leader), term, "elections followed");
     });
 }
 

@@ -745,7 +745,8 @@ impl Driver {
                 recovery::name_commit_term(&self.raft, &mut message);
             }
             let to = message.to;
-            let [rationed_bytes, page_bytes] = Rationing::bytes_of(&self.raft, &message);
+            let [rationed_bytes, page_bytes] =
+                Rationing::bytes_of(&self.shared, &self.raft, &message);
             let history = self.history.summary_for(&message);
             let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse;
             let run = is_vote.then(|| self.recovery.run());
@@ -758,7 +759,7 @@ impl Driver {
             let last_index = message.index + message.entries.len() as u64;
             let message = self.compressor.compress(message);
             if self.rationing.must_split(&self.shared, to, rationed_bytes) {
-                self.rationing.split(&self.shared, &message, last_index);
+                self.rationing.split(&message, last_index);
                 continue;
             }
             if takeover::is_bulk(&message) {

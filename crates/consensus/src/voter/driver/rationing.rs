@@ -59,6 +59,14 @@ fn serving_bytes(shared: &Shared) -> u64 {
     (rate as f64 * SERVING_DELAY.as_secs_f64()) as u64
 }
 
+/// A new entry is rationed too if it is larger than this, since heartbeats could not wait for all its copies.
+fn large_bytes(shared: &Shared) -> u64 {
+    let Context { identity, peers, .. } = &*shared.context;
+    let in_time = |rate| (rate as f64 * (ELECTION_TIMEOUT / 2).as_secs_f64()) as u64;
+    let for_each = |rate| in_time(rate) / identity.shape.servers() as u64;
+    peers.outbound.bytes_per_s().map_or(LEAST_BYTES, for_each)
+}
+
 fn can_split(shared: &Shared) -> bool {
     shared.context.peers.level() >= Format::V13
 }
@@ -104,6 +112,9 @@ pub(super) struct Rationing {
     asked_at: BTreeMap<ServerId, Moment>,
     /// The appends that are being sent in parts.
     splits: BTreeMap<RaftId, Split>,
+    /// The last entry that has been sent so, and whether writes commit without waiting for any rationed one.
+    last_split: u64,
+    is_serving: bool,
 }
 
 impl Rationing {
@@ -151,11 +162,12 @@ impl Rationing {
             return;
         }
         if std::mem::replace(&mut self.term, raft.term()) != raft.term() {
-            self.inherited = raft.last_index();
+            (self.inherited, self.last_split) = (raft.last_index(), 0);
             self.windows
                 .values_mut()
                 .for_each(|it| (it.measured_bytes, it.took) = Default::default());
         }
+        self.is_serving = raft.has_committed_in_term() && self.last_split <= raft.committed();
         let spared_bytes = RECENT_BYTES.min(serving_bytes(shared)) / self.waiting.max(1);
         let recent_bytes = raft.log().bytes_after(raft.committed()) + spared_bytes;
         let older = raft.log().last_of_oldest(|_, _, bytes| bytes > recent_bytes);
@@ -198,7 +210,7 @@ impl Rationing {
             raft.log().bytes_after(it.next - 1)
                 + self.splits.get(&it.id).map_or(0, Split::rest_bytes)
         };
-        let is_serving = raft.has_committed_in_term();
+        let is_serving = self.is_serving;
         let is_awaited = |it: &Replica| is_serving && self.has_client(shared, server_of(it.id));
         waiting.sort_by_key(|it| (!is_awaited(it), lacking_bytes(it)));
         let quorum = usize::from(shared.context.identity.shape.faults())
@@ -234,13 +246,13 @@ impl Rationing {
 
     /// Whether an append of so many rationed bytes must go in parts.
     pub(super) fn must_split(&self, shared: &Shared, to: RaftId, bytes: u64) -> bool {
-        can_split(shared)
-            && self.windows.get(&server_of(to)).is_some_and(|it| bytes > it.limit_bytes())
+        can_split(shared) && bytes > self.windows.get(&server_of(to)).map_or(0, Window::limit_bytes)
     }
 
-    pub(super) fn split(&mut self, shared: &Arc<Shared>, append: &RaftMessage, last_index: u64) {
+    /// Its parts leave when the follower is next fed.
+    pub(super) fn split(&mut self, append: &RaftMessage, last_index: u64) {
         self.splits.insert(append.to, Split::new(append, last_index));
-        self.send_parts(shared, append.to);
+        self.last_split = self.last_split.max(last_index);
     }
 
     pub(super) fn has_parts(&self) -> bool {
@@ -263,11 +275,15 @@ impl Rationing {
     }
 
     /// How much of an outgoing message is rationed, and how much is a page of the archive.
-    pub(super) fn bytes_of(raft: &RaftNode, message: &Message) -> [u64; 2] {
+    pub(super) fn bytes_of(shared: &Shared, raft: &RaftNode, message: &Message) -> [u64; 2] {
         let Some(first) = message.entries.first().map(|entry| entry.index) else { return [0; 2] };
         let bytes = || message.entries.iter().map(|entry| cost(&entry.data)).sum();
-        [raft.log().is_rationed(first), first <= raft.last_evicted()]
-            .map(|is| if is { bytes() } else { 0 })
+        let has_large = message.entries.iter().any(|it| cost(&it.data) > large_bytes(shared));
+        [
+            raft.log().is_rationed(first) || has_large && can_split(shared),
+            first <= raft.last_evicted(),
+        ]
+        .map(|is| if is { bytes() } else { 0 })
     }
 
     /// How many appends and parts the link has yet to carry to a follower.
@@ -284,6 +300,7 @@ impl Rationing {
         bytes: u64,
         may_yield: bool,
     ) {
+        let may_yield = may_yield && self.is_serving;
         if bytes == 0 || !self.is_alive(shared, to) {
             return;
         }
@@ -328,7 +345,7 @@ impl Rationing {
         if shared.context.peers.heard_for(flight.to, |_| true) < Some(flight.took) {
             return;
         }
-        let delay = if raft.has_committed_in_term() { SERVING_DELAY } else { ELECTION_TIMEOUT / 2 };
+        let delay = if self.is_serving { SERVING_DELAY } else { ELECTION_TIMEOUT / 2 };
         let delay = if window.comes_first { delay } else { delay / LATER_PART };
         let allowed = delay + 2 * shared.context.peers.least_round_trip();
         let queue_time = flight.sent_at - flight.queued_at + flight.took;
@@ -338,7 +355,7 @@ impl Rationing {
         let bytes = window.limit_bytes().saturating_mul(growth).min(bytes as u64);
         // However slow the flights are, a follower must gain on the log.
         let before = raft.log().last_of_oldest(|_, arrived, _| arrived < flight.sent_at);
-        let before = self.inherited.max(before.map_or(0, |last| last.index));
+        let before = self.inherited.max(self.last_split).max(before.map_or(0, |last| last.index));
         window.measured_bytes = bytes.max(3 * raft.log().bytes_after(before));
     }
 }
