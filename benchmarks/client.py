@@ -1,10 +1,12 @@
 """Signed HTTP requests for the launcher. Each is one attempt, so that a benchmark sees every failure."""
 
 import collections
+import functools
 import hashlib
 import hmac
 import http.client
 import select
+import ssl
 import time
 import urllib.parse
 
@@ -20,12 +22,18 @@ def _escape(text):
     return urllib.parse.quote(str(text), safe="")
 
 
+@functools.cache
+def _trusting(ca):
+    return ssl.create_default_context(cafile=ca)
+
+
 class Client:
     """One thread's connection to one server. It connects again after a failure."""
 
-    def __init__(self, endpoint, access_key, secret_key, timeout_s):
+    def __init__(self, endpoint, access_key, secret_key, timeout_s, ca=None):
         self.endpoint, self.access_key, self.secret_key = endpoint, access_key, secret_key
-        self.connection = http.client.HTTPConnection(endpoint, timeout=timeout_s)
+        connect = functools.partial(http.client.HTTPSConnection, context=_trusting(ca)) if ca else http.client.HTTPConnection
+        self.connection = connect(endpoint, timeout=timeout_s)
 
     def request(self, method, path, query=None, headers=None, body=b"", is_signed=True, read=http.client.HTTPResponse.read):
         """The names of `headers` must be in lower case. The answer's body is what `read` makes of the response."""

@@ -299,7 +299,7 @@ class Cluster:
         clients = vars(self.local).setdefault("clients", {})
         if (id, timeout_s) not in clients:
             keys = self.file["access_key"], self.file["secret_key"]
-            clients[id, timeout_s] = Client(self.nodes[id]["endpoint"], *keys, timeout_s)
+            clients[id, timeout_s] = Client(self.nodes[id]["endpoint"], *keys, timeout_s, self.file.get("ca"))
         return clients[id, timeout_s].request(method, path, **more)
 
     def is_healthy(self, id):
