@@ -2,13 +2,14 @@
 
 use std::io;
 use std::panic::AssertUnwindSafe;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{self, BoxFuture};
+use futures::future::{self, BoxFuture, OptionFuture};
 use http::header::WWW_AUTHENTICATE;
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode};
@@ -19,17 +20,20 @@ use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Scope, Steward, Tu
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::attempt::{Body, Pieces};
-use crate::course::{Fate, Repeat};
+use crate::course::{Fate, Repeat, TICK};
 use crate::credentials;
 use crate::delivery::Delivery;
 use crate::download;
 use crate::http1;
 use crate::metrics::Metrics;
 use crate::order::{Order, Place, Predecessors, SILENCE_PERIOD};
+use crate::presence::Signer;
 use crate::reply::{Reply, Teller};
 use crate::servers::Servers;
+use crate::shelf::{Shelf, Shelved};
 use crate::spool::{Spool, Standing};
 use crate::tape::{Recorder, Tape};
+use crate::watched::Watched;
 use crate::writer::{Write, Writer};
 
 /// The most failed writes that are logged in a second. Anybody can send one.
@@ -54,6 +58,7 @@ pub struct Gateway {
     pub stopped_at: OnceLock<Instant>,
     servers: Arc<Servers>,
     pub spool: Arc<Spool>,
+    shelf: OnceLock<Shelf>,
     writer: Writer,
     metrics: Metrics,
     /// When the present second began, and its warnings.
@@ -98,6 +103,7 @@ impl Gateway {
             writer: Writer::new(name, servers.clone()),
             servers,
             spool: Spool::new(spool_bytes),
+            shelf: OnceLock::new(),
             metrics: Metrics::new(),
             warnings: Mutex::new((Instant::now(), 0)),
         }
@@ -197,7 +203,9 @@ impl Gateway {
         let (gateway, began, (teller, told)) = (self.clone(), Instant::now(), Teller::new());
         let storing = async move {
             let (writer, head, tape, teller) = (&gateway.writer, &head, &tape, &teller);
-            let write = Write { writer, head, tape, place: &place, teller };
+            let write =
+                Write { writer, head, tape, place: &place, teller, id: &Watched::new(None) };
+            let mut file = head.extensions.get::<Shelved>().cloned();
             let written = async {
                 if let Some(refusal) = refusal.await {
                     place.await_connection().await;
@@ -205,8 +213,15 @@ impl Gateway {
                 } else if repeat != Repeat::UntilJudged {
                     return Box::pin(gateway.run_once(&write)).await;
                 }
-                place.await_backlog().await;
-                Box::pin(write.run(repeat, place.await_turn())).await
+                let stored = async {
+                    place.await_backlog().await;
+                    write.run(repeat, place.await_turn()).await
+                };
+                tokio::select! {
+                    biased;
+                    settled = Box::pin(stored) => settled,
+                    never = gateway.shelve(&write, &mut file) => never,
+                }
             };
             // No attempt can have played a tape to its end that is cut.
             let (fate, reply) = tokio::select! {
@@ -214,6 +229,9 @@ impl Gateway {
                 settled = written => settled,
                 reply = tape.cut() => (Fate::Refused, reply),
             };
+            if let Some(Err(error)) = OptionFuture::from(file.map(Shelved::remove)).await {
+                tracing::error!(%error, "a settled write's file stays, and the next front will send it again");
+            }
             if repeat == Repeat::UntilJudged || !reply.status.is_success() {
                 gateway.count(place.path(), &reply);
             }
@@ -225,6 +243,40 @@ impl Gateway {
         tokio::spawn(hosted(AssertUnwindSafe(storing).catch_unwind().map(drop)));
         let panicked = |_| Reply::unavailable("the front has failed").map(download::whole);
         told.map(move |reply| reply.unwrap_or_else(panicked)).boxed()
+    }
+
+    /// From now on, encoders' writes that have to wait are kept in this directory too. Those that it has are begun.
+    pub fn open_shelf(self: &Arc<Self>, directory: &Path) -> io::Result<()> {
+        let (shelf, found) = Shelf::open(directory)?;
+        self.shelf.get_or_init(|| shelf);
+        tracing::info!(directory = %directory.display(), found_writes = found.len(), "keeping the spool in files too");
+        for (number, (head, body)) in found.into_iter().enumerate() {
+            let Some(write) = self.write_in(&head) else { continue };
+            let (mut last, turn) = Predecessors::of_found(number);
+            let (mut recorder, _) = self.spool(head, write, turn, async { None }, &mut last);
+            recorder.charge(WRITE_BYTES);
+            recorder.push(body, true);
+            tokio::spawn(async move { recorder.await_room().await });
+        }
+        Ok(())
+    }
+
+    /// Keeps an encoder's write in a file, unless it is stored promptly. This never ends.
+    async fn shelve<T>(&self, write: &Write<'_>, file: &mut Option<Shelved>) -> T {
+        let Write { head, tape, place, id, .. } = *write;
+        if let Some(shelf) = self.shelf.get().filter(|_| head.extensions.get::<Signer>().is_none())
+        {
+            tape.whole().await;
+            if file.is_none() && !self.servers.are_all_unhealthy() {
+                sleep(TICK).await;
+            }
+            if let Err(error) = Box::pin(shelf.keep((head, tape, place.count()), id, file)).await
+                && self.may_warn()
+            {
+                tracing::warn!(%error, "a write that has to wait is only in memory");
+            }
+        }
+        future::pending().await
     }
 
     /// A call-off may have to outlast an outage. The client need not wait for it, if the spool has room for the write.
@@ -266,6 +318,15 @@ impl Gateway {
         }
     }
 
+    fn may_warn(&self) -> bool {
+        let mut warnings = self.warnings.lock();
+        if warnings.0.elapsed() >= Duration::from_secs(1) {
+            *warnings = (Instant::now(), 0);
+        }
+        warnings.1 += 1;
+        warnings.1 <= WARNINGS_PER_S
+    }
+
     /// An encoder reads no answer, so this is the only trace of a write that has failed.
     fn count(&self, path: &str, reply: &Reply) {
         if reply.status.is_success() {
@@ -275,12 +336,7 @@ impl Gateway {
             StatusCode::PRECONDITION_FAILED | StatusCode::MISDIRECTED_REQUEST
         ) {
             self.metrics.failed_writes.inc();
-            let mut warnings = self.warnings.lock();
-            if warnings.0.elapsed() >= Duration::from_secs(1) {
-                *warnings = (Instant::now(), 0);
-            }
-            warnings.1 += 1;
-            if warnings.1 <= WARNINGS_PER_S {
+            if self.may_warn() {
                 tracing::warn!(
                     event = "upload_failed",
                     path = proxying::without_secrets(path),

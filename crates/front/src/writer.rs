@@ -16,6 +16,7 @@ use crate::order::Place;
 use crate::reply::{Reply, Teller};
 use crate::servers::Servers;
 use crate::tape::Tape;
+use crate::watched::Watched;
 
 /// What all writes share.
 pub struct Writer {
@@ -30,6 +31,8 @@ pub struct Write<'a> {
     pub tape: &'a Tape,
     pub place: &'a Place,
     pub teller: &'a Teller,
+    /// The id that the front has given it.
+    pub id: &'a Watched<Option<HeaderValue>>,
 }
 
 impl Writer {
@@ -62,6 +65,7 @@ impl<'a> Write<'a> {
         }
         let mut slot = self.writer.ids.slot(Sender::of(self.head, self.place.sender()));
         let id = slot.new_id();
+        self.id.change(|noted| *noted = Some(id.clone()));
         Some((slot, id))
     }
 
