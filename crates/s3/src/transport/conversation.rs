@@ -23,6 +23,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use super::connections::{CloseSignal, Connection};
 use super::host::{Host, Link, Reception};
+use super::line::Steward;
 use super::server::ROUND_TRIP;
 use super::socket::Latest;
 use super::wire::{Incoming, Wire};
@@ -39,6 +40,12 @@ use crate::routing::router::{Answered, Router};
 /// A connection lets other tasks run after so many requests, which may all have been ready.
 const REQUESTS_IN_TURN: usize = 16;
 
+impl Steward for Router {
+    fn note_dropped_write(&self, _: &str) {
+        self.refuse_unread("/");
+    }
+}
+
 impl Host for Router {
     fn arrivals(&self) -> &Arc<Arrivals> {
         &self.encoders.arrivals
@@ -54,6 +61,10 @@ impl Host for Router {
 
     fn count_stall(&self, connection: &Arc<Connection>) -> Box<dyn Send> {
         Box::new(self.budgets.stalls.count(connection))
+    }
+
+    fn steward(&self) -> Option<&dyn Steward> {
+        Some(self)
     }
 
     async fn receive(&self, read: &[u8], stream: &TcpStream, from: IpAddr) -> Reception {
@@ -215,6 +226,7 @@ impl<'a> Conversation<'a, '_> {
     async fn answer_encoder(&self, request: Request<Incoming>) -> io::Result<Reply> {
         let Link { connection, arrival, latest } = self.link;
         *latest.lock() = Latest::Unanswered;
+        arrival.port.note_encoder();
         let mut write = Box::pin(self.router.answer_encoder(connection, arrival, request));
         match self.unless_hung_up(&mut write).await {
             Ok(reply) => {
