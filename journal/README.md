@@ -770,6 +770,7 @@ the [known issues](../docs/known-issues.md).
 - [A key that could only put tested guesses at a value, and measured it](bugs/security/write-only-key-learns-of-values.md)
 - [Half a megabyte of puts with a forged token stopped every encoder of a server](bugs/security/forged-tokens-stall-encoders.md)
 - [Long heads took several times a server's memory, or its processor](bugs/security/long-heads-are-not-counted.md)
+- [One customer's refused requests for tokens held up everybody's writes](bugs/security/refused-tokens-stall-all-writes.md)
 
 ### Hangs, and repair that does not end
 

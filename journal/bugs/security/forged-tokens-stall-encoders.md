@@ -10,4 +10,6 @@
 
 **Cost.** Beyond 1,024 writes of one key and credential that arrive at one moment, the rest get 409.
 
-**Tests.** `thousands_of_writes_of_one_key_with_a_forged_token_hold_up_no_encoder` and `a_keys_claims_are_bounded_and_each_is_woken_once`.
+**A second cause.** 500 forged playlists, each waiting for a forged segment in a directory of 30 kB, held up encoders and viewers for 4 to 8 s. Each searched all its token's writes every 50 ms. It now looks only at those that it waits for, and searches again once they have ended. A path that routing will refuse is not compared.
+
+**Tests.** `forged_playlists_that_wait_for_forged_segments_cost_little`, `thousands_of_writes_of_one_key_with_a_forged_token_hold_up_no_encoder` and `a_keys_claims_are_bounded_and_each_is_woken_once`.

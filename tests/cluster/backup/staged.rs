@@ -12,7 +12,7 @@ use super::stalled::Stalled;
 use super::{command, heads, leaves_out, objects, ok, refused};
 use crate::harness::backup::{appends, empty_cluster};
 use crate::harness::{BUCKET, Cluster, expect_failure, last_release, random, succeeds};
-use crate::mirror::recover;
+use crate::mirror::{go_back, keep_disk, recover};
 
 /// The last has versions.
 const BUCKETS: [&str; 4] = ["archive", "live", "news", "tapes"];
@@ -271,6 +271,32 @@ async fn prune_keeps_a_head_that_was_restored_in_part_though_it_is_not_the_last(
     ok(&new, &store, "prune --keep 1 --drop-branches").await;
     assert!(matches!(heads(&store).await[..], [(4, ..)]));
     assert!(objects(&store, "kept/").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_resumed_restore_brings_back_what_has_the_positions_of_prepared_buckets() {
+    let ((source, store), new) = (backed_up().await, empty_cluster().await);
+    for bucket in (0..20).map(|number| format!("customer-{number}")) {
+        new.client().create_bucket(&bucket).await.unwrap();
+    }
+    let first = Stalled::by_source((&new, &store), "restore --keep --parallel 1", "PUT /live/");
+    first.await.kill_and_deliver().await;
+    ok(&new, &store, "restore --keep").await;
+    assert_eq!(contents(&new, "tapes").await, contents(&source, "tapes").await);
+    assert_eq!(appended(&new, 21).await, appended(&source, 1).await);
+}
+
+#[tokio::test]
+async fn the_values_of_a_disk_from_before_the_oldest_head_do_not_pass_for_a_clients() {
+    let (mut source, store) = backed_up().await;
+    keep_disk(&mut source).await;
+    for value in ["second draft", "final cut"] {
+        source.client().put("news", "0", value).await.unwrap();
+        ok(&source, &store, "run").await;
+    }
+    ok(&source, &store, "prune --keep 1").await;
+    go_back(&mut source).await;
+    leaves_out(&source, &store, "restore --keep").await;
 }
 
 #[tokio::test]

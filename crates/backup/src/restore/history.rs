@@ -149,8 +149,11 @@ impl History {
             && !snapshot.skipped.is_empty()
             && snapshot.skipped.end > head.point.position;
         if has_skipped {
-            // An earlier attempt has found that no value before the skip is the cluster's own.
-            let position = snapshot.skipped.start - 1;
+            // An earlier attempt has found that the cluster had only made buckets since the fork.
+            let made = BTreeSet::from_iter(origins.values().map(|it| it.created_at.0));
+            let last_other = (0..snapshot.skipped.start.0).rfind(|it| !made.contains(it));
+            let found = history.fork.map(|it| it.position);
+            let position = found.max(last_other.map(Position)).unwrap_or_default();
             history.fork = Some(Point { position, ..history.fork.unwrap_or_default() });
             from = snapshot.skipped.end;
         }
@@ -349,9 +352,11 @@ impl History {
         self.is_unfinished(position) && self.restorer(position).map(place) == Some(place(self.head))
     }
 
-    /// Whether a client has made this change, and neither a restore nor an expiry.
+    /// Whether a client is known to have made this change since the histories parted.
     pub fn is_clients(&self, changed: Changed) -> bool {
-        matches!(changed, Changed::Yes { at, is_expiry: false } if self.restorer(at).is_none())
+        let Changed::Yes { at, is_expiry: false } = changed else { return false };
+        let may_be_older = self.precedes_backups || self.is_untraced(at);
+        self.restorer(at).is_none() && (self.is_newer(at) || !may_be_older)
     }
 
     /// Whether the write at this position is in both histories.

@@ -12,6 +12,8 @@ use shardwright_core::model::row_map::HashedRow;
 thread_local! {
     /// The bytes of the rows that this test's scans have yielded.
     pub static SCANNED_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// And their number.
+    pub static SCANNED_ROWS: Cell<usize> = const { Cell::new(0) };
 }
 
 #[derive(Clone, Default)]
@@ -25,6 +27,7 @@ impl View for Rows {
     fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
         let rows = self.0.range(from.to_vec()..to.to_vec());
         let rows = rows.inspect(|(_, value)| SCANNED_BYTES.set(SCANNED_BYTES.get() + value.len()));
+        let rows = rows.inspect(|_| SCANNED_ROWS.set(SCANNED_ROWS.get() + 1));
         Box::new(rows.map(|(key, value)| Ok((key.clone().into(), value.clone()))))
     }
 }

@@ -7,6 +7,7 @@ use shardwright_api::{
 use shardwright_core::model::record::Action;
 use shardwright_core::model::stored::Format;
 
+use crate::index::SCANNED_ROWS;
 use crate::keyring::{issue, revoke};
 use crate::sets::{act, change};
 use crate::story::{Story, delete, put};
@@ -97,4 +98,18 @@ fn only_tokens_in_force_count_against_a_buckets_limit_from_level_14() {
         let mut another = || as_admin(&mut story, dated_token_for("b", now_ms, None));
         assert_eq!([another(), another()], [outcome, Err(Refusal::TooManyCredentials)]);
     }
+}
+
+#[test]
+fn a_refused_token_costs_no_more_for_the_rule_on_expired_ones() {
+    let [before, after] = [Format::V13, Format::V14].map(|level| {
+        let mut story = Story::at(level);
+        change(&mut story, issue("admin", grant(Right::Admin, "b"))).unwrap();
+        let mut ask = || act(&mut story, Action::Change(holder("admin"), token_for("b")));
+        while ask().is_ok() {}
+        SCANNED_ROWS.set(0);
+        assert_eq!(ask(), Err(Refusal::TooManyCredentials));
+        SCANNED_ROWS.get()
+    });
+    assert!(0 < after && after <= before, "{after} rows are scanned, and were {before}");
 }

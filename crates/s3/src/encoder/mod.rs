@@ -49,6 +49,7 @@ use self::named::Arriving;
 use self::overtaking::Races;
 use self::placing::{Crossed, MustBeLast, Placed};
 use crate::auth::token;
+use crate::bucket::deletes::MAX_KEY_BYTES;
 use crate::reply::Reply;
 use crate::request::head::{
     RESERVED, {self},
@@ -262,8 +263,9 @@ impl Encoders {
         answer: impl FnOnce(Request<Incoming>) -> F,
     ) -> Reply {
         let token = Sha256::digest(&request.headers()[AUTHORIZATION]).into();
-        // This comes before routing, which will refuse a path that does not decode.
-        let path = query::decode(request.uri().path()).unwrap_or_default().into_owned();
+        // This comes before routing, which will refuse a path that does not decode, or is so long.
+        let path = query::decode(request.uri().path()).ok();
+        let path = path.filter(|it| it.len() <= 2 * MAX_KEY_BYTES).unwrap_or_default().into_owned();
         let is_ordered = request.headers().contains_key(ORDERED_HEADER);
         let mut turn = arrival.take_turn();
         let Connection { backlog, arriving, .. } = &**connection;
@@ -305,7 +307,9 @@ impl Encoders {
         }
         let mut overtaker = None;
         let follows = |other: &Write| write.follows(other, is_growing);
-        if !is_ordered && self.earlier(&write, follows).is_none_or(|earlier| !earlier.is_empty()) {
+        if !is_ordered
+            && self.earlier(&write, &[], follows).is_none_or(|earlier| !earlier.is_empty())
+        {
             let _counted = count_wait(request.headers());
             backlog.note_waiting(true);
             let has_passed_any = self.await_earlier(&write, is_growing).await;
@@ -334,14 +338,16 @@ impl Encoders {
     async fn await_earlier(&self, write: &Write, is_growing: IsGrowing<'_>) -> bool {
         let mut patience =
             Patience { began: Instant::now(), read_bytes: HashMap::new(), has_passed_any: false };
+        let mut awaited = Vec::new();
         loop {
             self.arrivals.read_before(write.turn.before).await;
             let follows =
                 |other: &Write| write.follows(other, is_growing) && !patience.passes(other);
-            let Some(earlier) = self.earlier(write, follows) else { continue };
-            if earlier.is_empty() {
+            let Some(earlier) = self.earlier(write, &awaited, follows) else { continue };
+            if earlier.is_empty() && awaited.is_empty() {
                 return patience.has_passed_any;
             }
+            awaited = earlier.iter().map(|(other, _)| other.turn.number).collect();
             let ended = async {
                 for (_, mut write) in earlier {
                     let _closed = write.changed().await;
@@ -360,8 +366,8 @@ impl Encoders {
         let file = |write: &Write| write.path[write.directory().len()..].to_owned();
         loop {
             self.arrivals.read_before(playlist.turn.before).await;
-            let found =
-                self.earlier(playlist, |it| it.is_segment_of(playlist) && !is_growing(&it.path));
+            let found = self
+                .earlier(playlist, &[], |it| it.is_segment_of(playlist) && !is_growing(&it.path));
             if let Some(found) = found {
                 return Arriving::new(
                     found.into_iter().map(|(it, end)| (file(&it), end)).collect(),
@@ -370,10 +376,12 @@ impl Encoders {
         }
     }
 
-    /// The writes under way that this one must wait for, unless some may be unread.
+    /// The writes under way that this one must wait for, unless some may be unread. A search is
+    /// costly, so if any numbers are given, it looks only `among` those.
     fn earlier(
         &self,
         write @ &Write { token, turn, .. }: &Write,
+        among: &[u64],
         mut follows: impl FnMut(&Write) -> bool,
     ) -> Option<Vec<(Arc<Write>, watch::Receiver<()>)>> {
         let writes = self.writes.lock();
@@ -382,7 +390,9 @@ impl Encoders {
         }
         let lower = writes.range((token, 0)..(token, turn.number)).rev();
         let higher = writes.range((token, turn.number)..(token, turn.before)).skip(1);
-        let (numbers, ends) = (lower.chain(higher).take(MAX_SEARCHED))
+        let searched = lower.chain(higher).take(if among.is_empty() { MAX_SEARCHED } else { 0 });
+        let given = among.iter().filter_map(|&number| writes.get_key_value(&(token, number)));
+        let (numbers, ends) = (searched.chain(given))
             .filter(|(_, (other, _))| follows(other))
             .take(MAX_AWAITED)
             // Every cycle has a wait for a higher number, which is one where the order is not known.

@@ -380,6 +380,8 @@ fn work_bytes(operation: &Operation, request: &Request) -> usize {
         // A completion reads all 10,000 parts, however few it names.
         Operation::Multipart(Verb::Complete, _) => PAGE_BYTES / 2,
         Operation::Multipart(Verb::ListParts, _) | Operation::Attributes(_) => PAGE_BYTES / 8,
+        // Each may have every voter read all the tokens of a bucket.
+        Operation::Keys(KeyOperation::Create | KeyOperation::Revoke(_)) => PAGE_BYTES / 8,
         Operation::AskForBackup | Operation::HeadersForBackup => PAGE_BYTES,
         // It gathers one extent at a time, which is about as large.
         Operation::Mend(..) => PAGE_BYTES,

@@ -51,7 +51,8 @@ impl Machine {
             return Ok(Err(Refusal::NoSuchBucket));
         }
         let mut held = self.serials_for(bucket, MAX_BUCKET_TOKENS)?;
-        if held.len() == MAX_BUCKET_TOKENS && self.meta.format >= Format::V14 {
+        let may_have_expired = self.meta.tokens.expiries_from_ms < now_ms;
+        if held.len() == MAX_BUCKET_TOKENS && may_have_expired && self.meta.format >= Format::V14 {
             self.forget_expired_tokens_for(bucket, now_ms)?;
             held = self.serials_for(bucket, MAX_BUCKET_TOKENS)?;
         }
