@@ -1,7 +1,5 @@
 //! What a stranger, or one customer, can make a server keep or charge to another.
 
-use std::iter::repeat;
-
 use aws_sigv4::sign::v4::calculate_signature;
 use base64::prelude::*;
 use futures::future::join_all;
@@ -116,25 +114,27 @@ async fn thousands_of_writes_of_one_key_with_a_forged_token_hold_up_no_encoder()
 #[tokio::test]
 async fn forged_playlists_that_wait_for_forged_segments_cost_little() {
     allow_many_sockets();
-    let cluster = Cluster::new(1).await;
-    let mut sockets = Vec::new();
-    for length in [1000, 30_000] {
-        for (number, name) in
-            ["a.ts", "a.m3u8"].map(|it| (0..500).zip(repeat(it))).into_iter().flatten()
-        {
-            let url = at(&cluster, 0, &format!("{}{number:03}/{name}", "d".repeat(length)));
-            let put = Request::new("PUT", &url).header(&format!("authorization: Bearer {length}"));
-            let mut socket = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
-            socket.write_all(put.head(1).as_bytes()).await.unwrap();
-            sockets.push(socket);
+    // The same bytes cost this much if nothing waits: the playlists then have another token.
+    let mut user_ticks = Vec::new();
+    for playlists_token in ["other", "forged"] {
+        let (cluster, mut sockets) = (Cluster::new(1).await, Vec::new());
+        for (name, token) in [("a.ts", "forged"), ("a.m3u8", playlists_token)] {
+            for number in 0..500 {
+                let url = at(&cluster, 0, &format!("{}{number:03}/{name}", "d".repeat(30_000)));
+                let put =
+                    Request::new("PUT", &url).header(&format!("authorization: Bearer {token}"));
+                let mut socket = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
+                socket.write_all(put.head(1).as_bytes()).await.unwrap();
+                sockets.push(socket);
+            }
         }
+        for socket in &mut sockets {
+            _ = socket.read(&mut [0]).await;
+        }
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.pid(0))).unwrap();
+        user_ticks.push(stat.split(' ').nth(13).unwrap().parse::<u64>().unwrap());
     }
-    for socket in &mut sockets {
-        _ = socket.read(&mut [0]).await;
-    }
-    let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.pid(0))).unwrap();
-    let user_ticks: u64 = stat.split(' ').nth(13).unwrap().parse().unwrap();
-    assert!(user_ticks < 500, "30 MB have cost {} s", user_ticks / 100);
+    assert!(user_ticks[1] < 200 + 3 * user_ticks[0], "{user_ticks:?} hundredths of a second");
 }
 
 #[tokio::test]

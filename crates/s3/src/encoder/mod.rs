@@ -263,13 +263,15 @@ impl Encoders {
         answer: impl FnOnce(Request<Incoming>) -> F,
     ) -> Reply {
         let token = Sha256::digest(&request.headers()[AUTHORIZATION]).into();
-        // This comes before routing, which will refuse a path that does not decode, or is so long.
-        let path = query::decode(request.uri().path()).ok();
-        let path = path.filter(|it| it.len() <= 2 * MAX_KEY_BYTES).unwrap_or_default().into_owned();
         let is_ordered = request.headers().contains_key(ORDERED_HEADER);
         let mut turn = arrival.take_turn();
         let Connection { backlog, arriving, .. } = &**connection;
         backlog.note_request(request.headers(), turn.is_pipelined());
+        // This comes before routing, which will refuse a path that does not decode, or is so long.
+        let path = query::decode(request.uri().path()).ok();
+        let Some(path) = path.filter(|it| it.len() <= 2 * MAX_KEY_BYTES).map(String::from) else {
+            return Box::pin(answer(request)).await;
+        };
         let sent_after = backlog.note_write(turn.number, false);
         let is_part = request.uri().query().is_some_and(|query| query.contains("uploadId"));
         let mut placed = None;
@@ -347,7 +349,13 @@ impl Encoders {
             if earlier.is_empty() && awaited.is_empty() {
                 return patience.has_passed_any;
             }
-            awaited = earlier.iter().map(|(other, _)| other.turn.number).collect();
+            let mut numbers = earlier.iter().map(|(other, _)| other.turn.number);
+            if awaited.is_empty() {
+                awaited.extend(numbers);
+            } else {
+                let first = numbers.next();
+                awaited.drain(..awaited.iter().take_while(|&&it| Some(it) != first).count());
+            }
             let ended = async {
                 for (_, mut write) in earlier {
                     let _closed = write.changed().await;
@@ -377,7 +385,7 @@ impl Encoders {
     }
 
     /// The writes under way that this one must wait for, unless some may be unread. A search is
-    /// costly, so if any numbers are given, it looks only `among` those.
+    /// costly, so if any numbers are given, it looks only for the first `among` those.
     fn earlier(
         &self,
         write @ &Write { token, turn, .. }: &Write,
@@ -397,6 +405,7 @@ impl Encoders {
             .take(MAX_AWAITED)
             // Every cycle has a wait for a higher number, which is one where the order is not known.
             .filter(|&(&other, _)| other.1 < turn.number || !may_await(&writes, other, turn.number))
+            .take(if among.is_empty() { MAX_AWAITED } else { 1 })
             .map(|((_, number), (other, ended))| (*number, (other.clone(), ended.subscribe())))
             .unzip();
         *write.awaited.lock() = numbers;
