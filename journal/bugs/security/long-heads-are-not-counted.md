@@ -8,7 +8,7 @@
 | Followers of the log with prefixes of 31 kB held 856 MiB. | A filter could have any length. | It may be as long as a key. |
 | Made-up session tokens held 3,242 MiB. | Two bytes of a token became a pattern of 32, before the signature was checked. | A token may have no more patterns than a policy can name. |
 | 19 MB of wrong signatures cost 6.6 s. | Each of 8,000 signed names was looked up 34 times. | A signature may not list more headers than the request can have had. |
-| Unfinished TLS handshakes of 64 kB held 853 MiB. | Stalls were counted only from the handshake's end. | One that has read over 8 KiB counts as a stall. A front has no such count. |
+| Unfinished TLS handshakes of 64 kB held 853 MiB. | Stalls were counted only from the handshake's end. | One that has read over 8 KiB counts as a stall. That alone left a peak of 641 MiB, so one of over 16 KiB is ended, at a front too. |
 | One customer's forms took every server out of nginx. | Filling in a file's name could double a redirect, so that the answer's head passed nginx's 64 KiB. This came with that filling. | A redirect may have 8 KiB. |
 
 **Cost.** One credential can have about 600 requests with heads of 29 kB under way at a server, or 2,000 with heads just over 8 KiB. Further ones get `SlowDown`.

@@ -6,12 +6,13 @@ use std::io::ErrorKind::WouldBlock;
 use anyhow::ensure;
 use shardwright_client::{Config, Error, Trust};
 use shardwright_net::HttpsAuthority;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::Up;
 use crate::exhaustion::allow_many_sockets;
-use crate::harness::{BUCKET, MIB, Value, eventually, shardwright, succeeds, tls};
+use crate::harness::{BUCKET, MIB, PATIENCE, Value, eventually, shardwright, succeeds, tls};
 
 #[tokio::test]
 async fn our_commands_speak_https_also_to_a_set_that_is_added() {
@@ -106,4 +107,7 @@ async fn unfinished_handshakes_count_as_stalls() {
     })
     .await;
     up.at(0, &up.founding_key()).put(BUCKET, "key", "value").await.unwrap();
+    let mut long = begin().await;
+    long.write_all(&[&[22, 3, 1, 40, 0][..], &[0; 40 * 256]].concat()).await.unwrap();
+    _ = timeout(PATIENCE / 4, long.read(&mut [0])).await.expect("a long handshake goes on");
 }

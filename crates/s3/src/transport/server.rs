@@ -6,7 +6,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::Context;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ use crate::limits::Limits;
 
 /// How long a closing server allows for a round trip to a client.
 pub(super) const ROUND_TRIP: Duration = Duration::from_millis(250);
+/// A client sends no certificate, so its part of a TLS handshake takes a fraction of one record.
+const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
 /// Accepting fails mostly for want of file descriptors, which takes a moment to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -234,7 +236,10 @@ async fn serve_connection(
                 let (mut handshake, mut counted) = (https.acceptor().accept(socket), None);
                 let handshake = poll_fn(|cx| {
                     let polled = Pin::new(&mut handshake).poll(cx);
-                    if connection.backlog.read_bytes() > UNCOUNTED_BYTES as u64 {
+                    let held_bytes = connection.backlog.read_bytes() as usize;
+                    if polled.is_pending() && held_bytes > MAX_HANDSHAKE_BYTES {
+                        return Poll::Ready(Err(io::Error::other("it is too long")));
+                    } else if held_bytes > UNCOUNTED_BYTES {
                         counted.get_or_insert_with(|| host.count_stall(connection));
                     }
                     polled
