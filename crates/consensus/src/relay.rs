@@ -177,6 +177,11 @@ impl Relay {
                 let page = self.voter.read(move || state.pack_page(set, from..PackId::END, rows));
                 RelayReply::PackTable(Box::new(set_view), page.await.ok()?)
             }
+            RelayRequest::Label => {
+                let meta = self.voter.current().await.meta;
+                RelayReply::Label(meta.set_view(meta.numbering.set_of(asker))?.labels.of(asker))
+            }
+            RelayRequest::Time => RelayReply::Time(self.context.peers.time().known().ok()),
         })
     }
 

@@ -7,6 +7,7 @@
 mod feed;
 mod lookups;
 mod proposals;
+mod time;
 mod uplink;
 
 use std::collections::BTreeMap;
@@ -92,10 +93,11 @@ impl Subscriber {
         Ok((Arc::new(subscriber), feed))
     }
 
-    /// Starts the tasks that follow the state and send lookups.
+    /// Starts the tasks that follow the state, send lookups and ask for the time.
     pub fn start(self: &Arc<Self>, incarnation: Incarnation, feed: Feed) {
         self.crew.spawn_vital(feed::run(self.clone(), incarnation, feed));
         self.crew.spawn(lookups::run(self.clone()));
+        self.crew.spawn(time::borrow(self.clone()));
     }
 
     /// Ends its tasks, because the server has become a voter.

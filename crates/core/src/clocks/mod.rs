@@ -2,7 +2,7 @@
 //!
 //! Any F+1 clocks include a right one. So the time is no earlier than one that F+1 have reached, and
 //! no later than one that F+1 have not passed. If all clocks are known, both are the median.
-//! Fewer than F+1 may all be wrong, so the time is then unknown.
+//! Fewer than F+1 may all be wrong, so the time is then unknown, unless it is borrowed from the voters.
 //!
 //! Every ping brings a reading, which is carried forward by this server's monotonic clock. It goes on
 //! counting after its sender dies only if a majority agreed with it. A wrong clock may since have been
@@ -10,6 +10,7 @@
 //! That clock may leap, so after a silence it does not carry the lower bound any further.
 //! Deleting needs stronger evidence, which [`Clocks::passed_ms`] gives.
 
+mod borrowed;
 mod slow;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use std::collections::BTreeMap;
 use shardwright_api::{Present, Time};
 use shardwright_erasure::Shape;
 
+use self::borrowed::Borrowed;
 use self::slow::Runs;
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
@@ -112,6 +114,7 @@ pub struct Clocks {
     /// The current period's number, and the least offset of a passed time in it and in the last.
     lowest: (u64, [i64; 2]),
     runs: Runs,
+    borrowed: Option<Borrowed>,
 }
 
 impl Clocks {
@@ -127,6 +130,7 @@ impl Clocks {
             heard_ms: 0,
             lowest,
             runs: Runs::default(),
+            borrowed: None,
         }
     }
 
@@ -194,12 +198,28 @@ impl Clocks {
     /// with its monotonic clock, and they would then be as slow as its own time of day.
     pub fn doubt(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.may_be_slow = true);
-        (self.bounds, self.agreed_until_ms) = (None, 0);
+        (self.bounds, self.borrowed, self.agreed_until_ms) = (None, None, 0);
         self.runs = Runs::default();
     }
 
-    /// The time. It is this server's own wherever the others agree with that, which is more precise.
+    /// Takes the time that a voter has given at some moment between `asked` and `now`.
+    pub fn borrow(&mut self, time: Time, asked: Now, now: Now) {
+        self.borrowed = Some(Borrowed { time, asked, answered_ms: now.steady_ms });
+    }
+
+    /// The time, by this set's clocks or else by the voters'.
     pub fn time(&self, now: Now) -> Present {
+        match self.time_of_set(now) {
+            Present::Unknown { .. } if let Some(time) = self.borrowed.and_then(|it| it.at(now)) => {
+                Present::Known(time)
+            }
+            present => present,
+        }
+    }
+
+    /// The time by this set's clocks. It is this server's own wherever the others agree with that, which
+    /// is more precise.
+    pub fn time_of_set(&self, now: Now) -> Present {
         let Some([lower, upper]) = self.bounds else {
             return match self.faults {
                 0 => Present::Known(Time::exactly(now.wall_ms)),
@@ -224,7 +244,7 @@ impl Clocks {
         if Flaw::DateByOwnClock.is_planted() {
             return Some(Time::exactly(now.wall_ms));
         }
-        let Present::Known(time) = self.time(now) else { return None };
+        let Present::Known(time) = self.time_of_set(now) else { return None };
         let most_ms = self.passed_ms(now).map_or(0, |passed_ms| passed_ms.saturating_add(1000));
         let time = Time { earliest_ms: time.earliest_ms.min(most_ms), ..time };
         if time.latest_ms - time.earliest_ms <= Time::TOLERANCE_MS {

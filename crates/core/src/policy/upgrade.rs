@@ -4,9 +4,9 @@
 //! knows.** So releases that know the level mix freely, and any server may go back. `cluster upgrade`
 //! raises the level once no server needs the old one.
 //!
-//! A server that has applied a raise first stamps its directory, and then names the new level in every
-//! frame. One that does not know the level stops at whichever it meets first: the raise, such a frame,
-//! or such a stamp.
+//! A server that has applied a raise, or is far behind a leader that has, first stamps its directory, and
+//! then names the new level in every frame. One that does not know the level stops at whichever it meets
+//! first: the raise, such a frame, or such a stamp.
 
 use shardwright_api::{NodeState, NodeStatus, Status};
 

@@ -25,9 +25,12 @@ use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{COUNTER_LIMIT, Owner};
 use shardwright_core::model::record::Record;
 use shardwright_core::model::set::SetView;
-use shardwright_env::{Disk, Moment};
+use shardwright_core::model::stored::Format;
+use shardwright_core::policy::health::Work;
+use shardwright_env::{Disk, Lane, Moment};
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::notes;
+use shardwright_runtime::rpc::message::{RelayReply, RelayRequest, Reply, Request};
 use shardwright_runtime::stop::Stop;
 use shardwright_store::{ShareStore, StoreError, note};
 
@@ -234,6 +237,33 @@ pub(super) fn start(holder: &Arc<Holder>, order: &Order) {
     };
     keeper.follow_state();
     holder.context.spawn_vital(keeper.run());
+    holder.context.env.spawn(check_with_others(holder.clone(), order.clone()));
+}
+
+/// A voter's own state is current only once it has applied all that it has missed. If its set cannot
+/// wait for that, the label is compared with the state of another voter.
+async fn check_with_others(holder: Arc<Holder>, order: Order) {
+    let Context { env, peers, identity, settings, .. } = &*holder.context;
+    while holder.label.is_unchecked() {
+        env.tick(INTERVAL).await;
+        // Otherwise writes had better do without this server, as they do while it is unchecked.
+        let is_needed = !peers.set_health().has_labelled_majority();
+        if !is_needed || order.leader().is_none() || peers.level() < Format::V14 {
+            continue;
+        }
+        let mut others = Vec::from_iter(identity.peers());
+        others.sort_by_key(|&other| !peers.can_do(other, Work::UpToDate));
+        let request = (Lane::Order, || Request::Relay(RelayRequest::Label));
+        let recorded = peers.ask_any(others, request, INTERVAL, |reply| match reply {
+            Reply::Relay(RelayReply::Label(recorded)) => Some(recorded),
+            _ => None,
+        });
+        let recorded = env.timeout(settings.request_timeout(), recorded).await.flatten();
+        // After its own check, this run may have recorded a number itself.
+        if let Some(recorded) = recorded.filter(|_| holder.label.is_unchecked()) {
+            holder.label.check(recorded);
+        }
+    }
 }
 
 /// Watches the label, and writes it when that is due.

@@ -31,9 +31,20 @@ pub(super) async fn follow(context: Arc<Context>, order: Order) -> Result<(), St
         }
         if level > peers.level() {
             enter(&context, level).await?;
+        } else if let Some(level) = missed_level(&context, &order).await {
+            enter(&context, level).await?;
         }
         context.env.tick(INTERVAL).await;
     }
+}
+
+/// The leader's level, if this voter is too far behind to wait for the raise. It needs the level to catch
+/// up in time. A current state has the last word, since a recovery may lose a raise and leave its stamp.
+async fn missed_level(context: &Context, order: &Order) -> Option<Format> {
+    let peers = &context.peers;
+    let level = Format(peers.report_of(order.voter().and(order.leader())?).0.status.level);
+    let is_higher = peers.level() < level && level <= peers.highest_level();
+    (is_higher && context.env.timeout(INTERVAL, order.current()).await.is_none()).then_some(level)
 }
 
 async fn enter(context: &Arc<Context>, level: Format) -> Result<(), Stop> {

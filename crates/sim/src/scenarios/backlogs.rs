@@ -10,6 +10,7 @@ use shardwright_node::Settings;
 use super::catching_up::{archive, position};
 use super::lasting::{end_disk_stalls, play_from_level, run_on_sizes};
 use super::slow_failovers::delete_at_once;
+use super::upgrades::{install, raise};
 use super::{until, wipe};
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::cluster::{Cluster, End};
@@ -69,6 +70,48 @@ fn a_majority_serves_long_before_a_returned_voter_has_applied_what_it_missed() {
         let read = async move { node.history(None).await.map(|it| it.mark.position) };
         let read = cluster.world.call(pid, read).await.expect("it keeps running");
         assert!(read.ok().is_none_or(|position| position >= end), "it has answered a stale read");
+        recover_quickly(&cluster, late).await;
+    });
+}
+
+/// Neither of the two has a label that its own state confirms.
+#[test]
+fn an_empty_disk_beside_a_voter_with_a_backlog_stops_no_write() {
+    run_on_sizes(&[(3, 2)], small_memory(), async |cluster: Arc<Cluster>| {
+        let late = stop_the_slowest_applier(&cluster).await;
+        lengthen_log(&cluster, 500, 70).await;
+        let stays = cluster.leader().expect("a leader");
+        let (end, wiped) = (position(&cluster, stays), 3 - stays - late);
+        return_with_a_backlog(&cluster, late).await;
+        wipe(&cluster, wiped);
+        until(&cluster, || cluster.own_status(wiped).is_some_and(|it| it.has_lost_shares)).await;
+        for _ in 0..5 {
+            cluster.sleep(Duration::from_secs(1)).await;
+            check::writes_within(&cluster, &[stays], MAJORITY_LIMIT / 4).await;
+        }
+        assert!(position(&cluster, late) < end, "the scenario does not go as scripted");
+        recover_quickly(&cluster, late).await;
+    });
+}
+
+#[test]
+fn a_voter_that_has_missed_the_raise_to_level_14_makes_a_majority_in_time() {
+    play_from_level(Format::V13, 0, &[3], small_memory(), async |cluster: Arc<Cluster>| {
+        for id in cluster.ids() {
+            install(&cluster, id, Format::V14).await;
+        }
+        let late = stop_the_slowest_applier(&cluster).await;
+        lengthen_log(&cluster, 500, 70).await;
+        let stays = cluster.leader().expect("a leader");
+        assert!(raise(&cluster, stays, true).await);
+        let end = position(&cluster, stays);
+        cluster.stop(3 - stays - late, End::Kill);
+        start_slowly(&cluster, late);
+        check::writes_within(&cluster, &[stays], MAJORITY_LIMIT).await;
+        assert!(position(&cluster, late) < end / 2, "the scenario does not go as scripted");
+
+        // Its stamp is now ahead of its state.
+        cluster.stop(late, End::PowerCut);
         recover_quickly(&cluster, late).await;
     });
 }

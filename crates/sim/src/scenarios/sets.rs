@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use shardwright_api::{Change, Command, Condition, Error, Key, Links, Name, NodeState, Service};
+use shardwright_core::model::stored::Format;
 use shardwright_env::Lane;
 use shardwright_node::Settings;
 
-use super::lasting::{end_disk_stalls, fill_disks, follower, play_all, run_on_sets};
+use super::lasting::{
+    end_disk_stalls, fill_disks, follower, play_all, play_from_level, run_on_sets,
+};
 use super::{until, wipe};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -251,6 +254,37 @@ fn subscribers_that_ping_in_turn_see_a_paused_peer_as_down_and_no_other() {
         cluster.sleep(Duration::from_millis(1800)).await;
         assert_eq!(node.status().spare_failures, 0);
     });
+}
+
+#[test]
+fn a_survivor_of_a_lost_set_takes_the_time_from_the_voters_after_a_restart() {
+    run(restart_a_survivor);
+}
+
+#[test]
+fn a_survivor_of_a_lost_set_knows_the_time_at_level_13() {
+    super::expect_failure("survivor-knows-no-time", "it knows no time", || {
+        play_from_level(Format::V13, 0, &[3, 3], Settings::default(), restart_a_survivor);
+    });
+}
+
+async fn restart_a_survivor(cluster: Arc<Cluster>) {
+    check::recovers(&cluster).await;
+    (3..6).for_each(|id| cluster.stop(id, End::Kill));
+    cluster.server(5).timing.lock().wall_origin_ms += 86_400_000;
+    cluster.start(5);
+    check::serves_without(&cluster, &[5], Some(1)).await;
+    for _ in 0..10 {
+        let (pid, node) = cluster.process(5).expect("it runs");
+        let ask = async move { node.known_time().await };
+        let time = cluster.world.call(pid, ask).await.expect("it keeps running");
+        let time = time.unwrap_or_else(|why| panic!("it knows no time: {why}"));
+        let truth = cluster.process(0).expect("it runs").1.time().known().unwrap();
+        for ms in [time.earliest_ms, time.latest_ms] {
+            assert!(ms.abs_diff(truth.latest_ms) < 1000, "{time:?} is not {truth:?}");
+        }
+        cluster.sleep(Duration::from_secs(1)).await;
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shardwright_api::Time;
 use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::catalog_pages::{Inventory, Page};
 use shardwright_core::model::effect::Effect;
@@ -36,6 +37,11 @@ pub enum RelayRequest {
     /// Send a page of the asker's pack table, from a state that continues the history `followed`. A
     /// voter asks this when it has no room to catch up.
     PackTable { from: PackId, followed: Lineage },
+    /// From level 14: what is the number of the asker's newest label? The answer is linearizable. A voter
+    /// asks this when it has much left to apply.
+    Label,
+    /// From level 14: what time is it? A subscriber asks this when its own set cannot say.
+    Time,
 }
 
 impl RelayRequest {
@@ -46,7 +52,10 @@ impl RelayRequest {
             | RelayRequest::Ask(_, followed)
             | RelayRequest::Follow(Follow { followed, .. })
             | RelayRequest::PackTable { followed, .. } => Some(followed),
-            RelayRequest::Propose(_) | RelayRequest::IsRemoved => None,
+            RelayRequest::Propose(_)
+            | RelayRequest::IsRemoved
+            | RelayRequest::Label
+            | RelayRequest::Time => None,
         }
     }
 }
@@ -115,6 +124,8 @@ pub enum RelayReply {
     IsRemoved(bool),
     /// A set view and a page of the pack table, both from the same state.
     PackTable(Box<SetView>, PackPage),
+    Label(u64),
+    Time(Option<Time>),
 }
 
 /// How suitable a voter is as a relay.

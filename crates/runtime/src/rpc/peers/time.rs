@@ -19,6 +19,16 @@ impl Peers {
         self.clock_readings.wait(|()| self.time().known().ok()).await;
     }
 
+    /// Takes the time from `ask`, which is not awaited if this server's set can tell it.
+    pub async fn borrow_time(&self, ask: impl Future<Output = Option<Time>>) {
+        let asked = self.read_clocks();
+        let is_unknown = matches!(self.clocks.lock().time_of_set(asked), Present::Unknown { .. });
+        if is_unknown && let Some(time) = ask.await {
+            self.clocks.lock().borrow(time, asked, self.read_clocks());
+            self.clock_readings.set(());
+        }
+    }
+
     /// The time with which a leader dates a batch, if its log knows that `logged_ms` has passed.
     /// There is none until the next pings have come.
     pub fn time_for_log(&self, logged_ms: u64) -> Option<Time> {
