@@ -6,7 +6,7 @@ use std::fs;
 use futures::future::join_all;
 use shardwright_client::{LogQuery, NodeState, NodeStatus, Status};
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, expect_failure_at_times};
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values};
 
 const SIZES: [usize; 6] = [0, 1, 4 * KIB, 100_003, 500_000, 4 * MIB + 1];
 
@@ -263,13 +263,5 @@ async fn one_lost_disk_beside_a_server_that_was_away_counts_as_two_failures_at_m
     };
     cluster.until(leader, "the server to count again", has_rejoined).await;
     load.finish().await.check(&cluster.client()).await;
-    let verdict = match least.get() {
-        0.. => Ok(()),
-        least => Err(anyhow::anyhow!("too many count as failures: {least} are spare")),
-    };
-    expect_failure_at_times(
-        "one-lost-disk-counts-as-several",
-        "too many count as failures",
-        verdict,
-    );
+    assert!(least.get() >= 0, "too many count as failures: {} are spare", least.get());
 }

@@ -1,12 +1,17 @@
-# One lost disk makes sound servers `recovering`, and `spare_failures` negative
+# One lost disk made sound servers `recovering`, and `spare_failures` negative
 
-This bug is open. **Found by** a model, as a tester of limits.
+**Found by** a model, as a tester of limits. It is fixed.
 
-**How it shows.** Five servers take puts, and one loses its disk. As it rejoins, servers that were never away show `recovering`, and `spare_failures` falls to −1 or −2 for 0.1 to 0.5 s.
-That happened in 3 rounds of 4. If another server had just returned with packs to repair, it fell to −2 or −3, in 5 of 5. It errs on the safe side, and the alert waits for 30 s.
+**How it showed.** Five servers took puts, and one lost its disk. As it rejoined, servers that were never away showed `recovering`, and `spare_failures` fell as far as −3 for 0.1 to 0.5 s.
 
-**The cause,** by reading. When the wiped server's claims are withdrawn, every server that was forgiven a pack on their strength [owes it again](../availability/forgiven-on-a-withdrawn-claim.md). Each then counts as a whole failure, although that pack is short by only one server.
+**A wrong guess.** By reading, we blamed packs that are [owed again](../availability/forgiven-on-a-withdrawn-claim.md) when the wiped server's claims are withdrawn. But with no value stored at all, it showed in 7 rejoins of 8.
 
-**What is left to try.** Count the failures by the worst pack's cover, and not by adding up the servers that owe something. `may-stop` rests on that count, so a mistake there could lose data. It has not been tried.
+**Cause.** A joint change of Raft's configuration swaps the new incarnation for the old. A voter whose checkpoint had that configuration called itself `recovering`, since after a restart it would need a majority of the previous voters too. Every voter takes such a checkpoint. But they all lack the same vote, which is one failure.
 
-**The test.** `one_lost_disk_beside_a_server_that_was_away_counts_as_two_failures_at_most`.
+**Fix.** The newcomer counts as that failure, until every voter that is `up` has checkpointed the end of the change (`consensus/src/voter/joining.rs`). Another voter counts itself only if the newcomer is `up` too early, as after a restart or on the release before.
+
+**Cost.** The newcomer is `up` as late as the last of the others was before.
+
+**What stays.** A server that was away, and has yet to repair what it missed, does owe those packs again when another loses its disk. It counts as a failure of its own until it has them, as [the manual](../../../docs/monitoring.md#what-counts-as-a-failure) says.
+
+**Tests.** `one_lost_disk_beside_a_server_that_was_away_counts_as_two_failures_at_most`, and in the simulator `a_voter_that_rejoins_is_the_only_failure_until_all_have_checkpointed_its_vote`.

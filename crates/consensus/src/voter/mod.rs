@@ -27,6 +27,7 @@ mod event;
 mod go_on;
 mod handover;
 mod heir;
+mod joining;
 mod library;
 mod log;
 mod parts;

@@ -60,6 +60,9 @@ pub(super) struct Shared {
     pub(super) estate: Arc<Estate>,
     /// From the applier or the driver: a later incarnation has taken over this server's id.
     pub(super) is_superseded: AtomicBool,
+    /// From the applier: the entry that has ended the joint change which brought this voter in. The
+    /// heartbeat resets it to 0 once the others have checkpointed that.
+    pub(super) joined_at: AtomicU64,
     /// The Raft log was restored by copying files. The driver clears this once the log has caught
     /// up, and so does the task in `copied` at an operator's word.
     pub(super) is_copy: AtomicBool,
@@ -137,6 +140,7 @@ impl Shared {
             checkpoint,
             change_log: Mutex::new(change_log),
             is_superseded: AtomicBool::new(false),
+            joined_at: AtomicU64::new(0),
             is_copy: AtomicBool::new(storage.is_copy),
             would_start_as_copy: AtomicBool::new(storage.is_copy),
             awaits_only_the_diskless: AtomicBool::new(false),

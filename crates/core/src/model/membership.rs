@@ -101,6 +101,12 @@ impl Membership {
         [&self.voters[..], &self.outgoing].into_iter().filter(|voters| !voters.is_empty())
     }
 
+    /// The voters that a joint change brings in. Each has yet to count towards the previous majority.
+    pub fn newcomers(&self) -> impl Iterator<Item = RaftId> {
+        let is_new = |id: &RaftId| !self.outgoing.is_empty() && !self.outgoing.contains(id);
+        self.voters.iter().copied().filter(is_new)
+    }
+
     /// Whether an incarnation is a voter, and no joint change is under way.
     pub fn is_settled_voter(&self, id: RaftId) -> bool {
         self.outgoing.is_empty() && self.voters.contains(&id)

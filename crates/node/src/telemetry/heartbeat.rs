@@ -62,10 +62,10 @@ pub(crate) async fn run(server: Arc<Server>) {
             });
             report.status.index_full = report.index.room >= Room::Reserve;
             report.status.snapshot = voter.snapshot_progress();
-            report.is_settled_voter =
-                voter.is_settled_voter(raft_id(context.identity.me, server.incarnation));
+            let id = raft_id(context.identity.me, server.incarnation);
+            report.is_settled_voter = voter.is_settled_voter(id);
             let is_stranded = context.room_waits.most_urgent() == Some(RoomFor::Snapshot);
-            let can_restart = report.is_settled_voter && !voter.would_start_as_copy();
+            let can_restart = voter.is_vote_dependable(id) && !voter.would_start_as_copy();
             if !can_restart || is_stranded || context.peers.is_halted() {
                 (report.status.state, report.settled_at) = (NodeState::Recovering, None);
             }

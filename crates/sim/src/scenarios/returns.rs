@@ -11,7 +11,7 @@ use super::admission::put;
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::links::read_back;
 use super::slow_failovers::write_a_megabyte;
-use super::until;
+use super::{until, wipe};
 use crate::check;
 use crate::cluster::{Cluster, End};
 use crate::history::Value;
@@ -221,6 +221,26 @@ fn repair_ends_within_ten_absences_beside_a_slow_disk_and_one_small_write_a_seco
                 break;
             }
             assert!(cluster.world.now() < limit, "{left_bytes} bytes are left to repair");
+        }
+    });
+}
+
+/// One of the others is slow to checkpoint the changes of membership.
+#[test]
+fn a_voter_that_rejoins_is_the_only_failure_until_all_have_checkpointed_its_vote() {
+    run_on_sizes(&[(3, 4), (5, 4)], Settings::default(), async |cluster: Arc<Cluster>| {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let wiped = follower(&cluster);
+        let slow = cluster.ids().find(|&id| id != wiped && !cluster.leads(id)).expect("a third");
+        cluster.server(slow).timing.lock().disk_delay = Duration::from_millis(100);
+        wipe(&cluster, wiped);
+        let is_up = |id| cluster.own_status(id).is_some_and(|it| it.state == NodeState::Up);
+        let are_others_up = || cluster.ids().all(|id| id == wiped || is_up(id));
+        until(&cluster, || is_up(wiped) || !are_others_up()).await;
+        for _ in 0..100 {
+            assert!(are_others_up(), "a sound server counts as a failure");
+            cluster.sleep(Duration::from_millis(50)).await;
         }
     });
 }

@@ -61,6 +61,8 @@ pub(super) enum Apply {
 struct Applier {
     shared: Arc<Shared>,
     incarnation: Incarnation,
+    /// The last change of membership that it has applied brings this voter in.
+    is_joining: bool,
     machine: Machine,
     table_loader: PackTableLoader,
     watches: Arc<Watches>,
@@ -89,6 +91,7 @@ pub(super) fn start(
     let applier = Applier {
         shared: shared.clone(),
         incarnation,
+        is_joining: false,
         machine,
         table_loader: PackTableLoader::new(
             observer,
@@ -204,8 +207,17 @@ impl Applier {
 
     fn apply(&mut self, entries: &[Committed], puts: &mut Vec<KeyHash>) -> Result<(), Stop> {
         let began = self.shared.context.env.now();
-        for Committed { data, .. } in entries {
+        let id = raft_id(self.shared.context.identity.me, self.incarnation);
+        for Committed { index, data, membership, .. } in entries {
             self.dirty.get_or_insert((0, began)).0 += data.len() as u64;
+            if let Some(membership) = membership
+                && std::mem::replace(
+                    &mut self.is_joining,
+                    membership.newcomers().any(|it| it == id),
+                )
+            {
+                self.shared.joined_at.store(*index, Ordering::SeqCst);
+            }
         }
         let applied = self.shared.estate.apply(&mut self.machine, entries, |machine, entries| {
             machine.apply_round(entries, |writes| self.watches.collect(writes, puts))
