@@ -232,6 +232,4 @@ None of these has a test that is expected to fail. [The searches](../runs/search
 | mirrors | A fill misses deletes that the log has trimmed. With a key that cannot write, it only warns that the store may hide keys. A mirror whose state is lost takes each copy for its bucket's own, and so does its first run on an earlier release's state. |
 | backups | An unfinished `restore --only` stops all backups. With an earlier release's head in a copied backup, keys that are newer than the head are conflicts, which `--overwrite` revokes. A revocation after the newest head is undone by a restore and `key confirm --all`. |
 | bills | A bucket's next owner goes on from its series, and a stop loses the counts since the last scrape. |
-| drives | With a flipped bit in each of three servers' records, and late mounts over old copies, no value could be read once the real drives were mounted. The shares were still on the hidden copies. |
-| operators | Any two who ask `may-stop` before the first of them stops a server both get a yes. |
 | applying | Deleting the bucket of 170,000 tokens stopped all writes for 1.3 to 1.6 s. |

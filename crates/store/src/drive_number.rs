@@ -3,6 +3,7 @@
 //! A copy of a drive has its label, and may lie beneath its mount point. So a drive also has a number,
 //! which is raised whenever it is opened: first on the drive, and then in a record in the data directory.
 //! A drive that has been replaced may lie there too, so its record is raised beyond its own number.
+//! Without a record any copy passes for the drive, so there are two. Earlier releases keep only the first.
 
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::Owner;
@@ -95,12 +96,16 @@ impl DriveNumber<'_> {
         }
     }
 
-    fn file(self) -> String {
-        format!("number-of-drive-{:016x}", self.id)
+    fn files(self) -> [String; 2] {
+        ["", "spare-"].map(|prefix| format!("{prefix}number-of-drive-{:016x}", self.id))
     }
 
     fn recorded(self) -> Option<u64> {
-        let file = self.data_dir.open(&self.file()).ok()?;
+        self.files().iter().filter_map(|name| self.read(name)).max()
+    }
+
+    fn read(self, name: &str) -> Option<u64> {
+        let file = self.data_dir.open(name).ok()?;
         let bytes = file.read_at(0, file.size().ok()?.try_into().ok()?).ok()?;
         let number: u64 = str::from_utf8(&bytes).ok()?.parse().ok()?;
         let is_of_earlier_release = bytes.len() <= MAX_DIGITS;
@@ -108,7 +113,8 @@ impl DriveNumber<'_> {
     }
 
     fn record(self, number: u64) -> Result<()> {
-        note::replace(self.data_dir, &self.file(), |_| Ok(encode(number)))
+        let write = |name: &String| note::replace(self.data_dir, name, |_| Ok(encode(number)));
+        self.files().iter().try_for_each(write)
     }
 }
 
@@ -157,11 +163,14 @@ mod tests {
         let record = DriveNumber { data_dir: &data_dir, owner: TEST_OWNER, id: 1 };
         for number in [0, 4, 10, 250, 251, 1_000_000, u64::MAX] {
             record.record(number).unwrap();
-            assert_eq!(record.recorded(), Some(number));
-            for bit in 0..encode(number).len() as u64 * 8 {
-                data_dir.flip_bit(&record.file(), bit / 8, bit as u8 % 8);
-                assert_eq!(record.recorded(), None, "{number}, bit {bit}");
-                data_dir.flip_bit(&record.file(), bit / 8, bit as u8 % 8);
+            for name in record.files() {
+                assert_eq!(record.read(&name), Some(number));
+                for bit in 0..encode(number).len() as u64 * 8 {
+                    data_dir.flip_bit(&name, bit / 8, bit as u8 % 8);
+                    assert_eq!(record.read(&name), None, "{number}, bit {bit}");
+                    assert_eq!(record.recorded(), Some(number), "{number}, bit {bit}");
+                    data_dir.flip_bit(&name, bit / 8, bit as u8 % 8);
+                }
             }
         }
     }

@@ -7,7 +7,7 @@ It is fixed. `ef3e5266` has the same file. Nothing was lost.
 **Cause.** The data directory records each drive's number in decimal, with no checksum (`store/src/drive_number.rs`). A record above the number on the drive means that the drive is [an old copy](../data-loss/old-copy-of-drive-takes-volumes.md).
 Such a drive is only read. So it takes no shares, and its dead packs stay. `status` calls it an old copy, and advises `shardwright drive add`, which ends that.
 
-By reading, a flip that lowers the number, or leaves no number, does what the loss of the file does: an old copy may pass for the drive until the real one has been opened again.
+By reading, a flip that lowers the number, or leaves no number, does what the loss of the file does: [an old copy may pass for the drive](../data-loss/old-copy-of-an-unrecorded-drive.md) until the real one has been opened again.
 
 **Fix.** We took it that a checksum needs a level, since the previous release would take such a file for none, and trust any copy. But that release reads past leading zeros.
 So the number is padded with zeros to a length of 21 plus its remainder modulo 251. A flipped bit leaves the length, and either changes that remainder or leaves no number. Such a record counts as lost, and is written again when the drive is opened.

@@ -7,7 +7,7 @@ use shardwright_client::{NodeState, Status};
 
 use super::command;
 use crate::faults::proxy::{Proxy, both_ways};
-use crate::harness::{Cluster, eventually, fails, succeeds};
+use crate::harness::{Cluster, eventually, expect_failure_at_times, fails, succeeds};
 
 async fn may_stop(cluster: &Cluster, ids: &str) {
     let mut command =
@@ -58,6 +58,19 @@ async fn a_broken_link_counts_as_one_failure_and_either_end_may_be_stopped() {
     may_stop(&cluster, "2").await;
     proxy.cut([]);
     succeeds(&mut command(&cluster, "status --wait-up")).await;
+}
+
+#[tokio::test]
+async fn two_operators_are_not_allowed_to_stop_a_majority_between_them() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.settled().await;
+    may_stop(&cluster, "1").await;
+    let mut second = tokio::process::Command::from(command(&cluster, "may-stop --server 2"));
+    let verdict = match second.output().await.unwrap().status.success() {
+        true => Err(anyhow::anyhow!("both got a yes")),
+        false => Ok(()),
+    };
+    expect_failure_at_times("two-operators-get-a-yes", "both got a yes", verdict);
 }
 
 #[tokio::test]

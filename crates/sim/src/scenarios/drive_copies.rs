@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::DriveState;
-use shardwright_env::MemoryDisk;
+use shardwright_env::{Disk, MemoryDisk};
 use shardwright_node::Settings;
 use shardwright_store::drive::read_label;
 use shardwright_store::drive_number::DriveNumber;
@@ -78,8 +78,41 @@ async fn move_to_copies(cluster: &Arc<Cluster>) -> Vec<MemoryDisk> {
 
 #[test]
 fn the_original_beneath_a_late_drive_takes_no_shares() {
-    run_on_sizes(&SIZES, settings(), async |cluster| {
+    mount_late(&SIZES, |_, _| {});
+}
+
+#[test]
+fn nor_does_it_if_one_record_of_the_drive_has_rotted_or_is_lost() {
+    mount_late(&[(3, 1)], |disk, record| {
+        if record.starts_with("number") {
+            disk.flip_bit(record, 3, 0);
+        }
+    });
+    mount_late(&[(3, 1)], |disk, record| {
+        if record.starts_with("number") {
+            disk.remove(record).expect("it is listed");
+        }
+    });
+}
+
+#[test]
+fn nor_does_it_if_both_records_are_lost() {
+    super::expect_failure("old-copy-of-an-unrecorded-drive", "not durable", || {
+        mount_late(&[(3, 1)], |disk, record| disk.remove(record).expect("it is listed"));
+    });
+}
+
+/// Writes while the originals show. Before that, `harm` is given each record in the data directories.
+fn mount_late(sizes: &[(usize, u64)], harm: fn(&MemoryDisk, &str)) {
+    run_on_sizes(sizes, settings(), move |cluster| async move {
         let originals = move_to_copies(&cluster).await;
+        for id in cluster.ids() {
+            cluster.stop(id, End::Kill);
+            let disk = cluster.disk(id);
+            let files = disk.files().into_iter().map(|file| file.0);
+            files.filter(|it| it.contains("number-of-drive-")).for_each(|it| harm(&disk, &it));
+            disk.sync_dir("").expect("it works");
+        }
         let listings = Vec::from_iter(originals.iter().map(MemoryDisk::files));
         let copies = mount(&cluster, originals).await;
         write_volumes(&cluster).await;
