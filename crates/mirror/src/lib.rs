@@ -324,10 +324,11 @@ impl Mirror {
     async fn recognise_stores(&self) -> Result<Stores> {
         let (options, stores) = (&self.options, Stores::identify(&self.options).await?);
         self.shared.leases.offer(stores.destination.config.cluster.is_some());
+        let mark = self.shared.guard.last_mark()?;
+        mark.inspect(|&it| self.state.known.lock().date_copies(it));
         let known = self.state.known.lock().clone();
         let progress = self.schedule.lock().done().clone();
         let has_same_buckets = known.target.names == options.buckets;
-        let mark = self.shared.guard.last_mark()?;
         let mut witness = Witness::new(stores.source_cluster(), false);
         let check = async {
             let mark = stores.check_source(mark, &known, &progress).await?;

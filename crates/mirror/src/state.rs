@@ -109,6 +109,9 @@ pub struct Known {
     /// For each, a position at which its name was that of the bucket whose copy was begun.
     #[serde(default)]
     pub begun_at: BTreeMap<String, Position>,
+    /// The copies that the operator has taken from one bucket and given to another.
+    #[serde(default)]
+    pub reassigned: BTreeSet<String>,
     #[serde(default)]
     pub source_cluster: Option<ClusterIdentity>,
     /// There is none for another kind of store.
@@ -145,6 +148,13 @@ impl Known {
         self.has_more_unanswered |= self.unanswered.remember(key, approach);
     }
 
+    /// An earlier release did not note when it began a copy. But it copied nothing from beyond its last mark.
+    pub fn date_copies(&mut self, last: Mark) {
+        for bucket in self.buckets.keys() {
+            self.begun_at.entry(bucket.clone()).or_insert(last.position);
+        }
+    }
+
     /// The names of the copies that have been begun.
     pub fn copies(&self) -> impl Iterator<Item = &String> {
         self.buckets.keys().filter_map(|bucket| self.target.copy_of(bucket))
@@ -158,8 +168,14 @@ impl Known {
         let target = Target { endpoints: Vec::new(), names: names.clone() };
         let mut begun_at = self.begun_at.clone();
         begun_at.retain(|it, _| !was_in_doubt && target.copy_of(it) == self.target.copy_of(it));
+        let is_given_away = |(bucket, name): &(&String, &String)| {
+            target.copy_of(bucket) != Some(name)
+                && (names.is_empty() || names.values().any(|it| it == *name))
+        };
+        let copies = self.buckets.keys().filter_map(|it| Some((it, self.target.copy_of(it)?)));
         Known {
             begun_at,
+            reassigned: copies.filter(is_given_away).map(|it| it.1.clone()).collect(),
             left_in_doubt: doubted.filter(is_left_out).cloned().collect(),
             unanswered: self.unanswered.afresh(),
             has_more_unanswered: self.has_more_unanswered,

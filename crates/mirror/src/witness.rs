@@ -192,10 +192,7 @@ impl Witness {
         found: &[Found],
         is_own: impl Fn(Mark) -> bool,
     ) -> Result<()> {
-        let prefix = format!("{PREFIX}{}-", self.cluster);
-        for Found { key, .. } in found {
-            let mark = key.strip_prefix(&prefix).and_then(|it| it.parse::<Mark>().ok());
-            let Some(mark) = mark.filter(|&mark| !is_own(mark)) else { continue };
+        for mark in marks_of(self.cluster, found).filter(|&mark| !is_own(mark)) {
             // If the source has forgotten the pin, its leaders still tell.
             for mark in [mark, Mark { reader: None, ..mark }] {
                 let history = copier.source.history(Some(mark)).await;
@@ -224,6 +221,20 @@ impl Witness {
         known.marked.extend(past.map(|(name, date, _)| (name, date)));
         dates.is_empty()
     }
+}
+
+fn marks_of(cluster: ClusterIdentity, found: &[Found]) -> impl Iterator<Item = Mark> {
+    let prefix = format!("{PREFIX}{cluster}-");
+    found.iter().filter_map(move |it| it.key.strip_prefix(&prefix)?.parse().ok())
+}
+
+/// The position beyond which a copy has got nothing from this cluster, if it has a mark.
+pub async fn reached(
+    copier: &Copier,
+    name: &str,
+    cluster: ClusterIdentity,
+) -> Result<Option<Position>> {
+    Ok(marks_of(cluster, &list(copier, name).await?).map(|it| it.position).max())
 }
 
 /// The cluster whose mark has this name, if it is the name of one.

@@ -17,7 +17,9 @@ It sends no delete for a name that the copy lacks and has keys under, since that
 A fill from a bucket that something else has written gets only what the store lists. We tried both listings of objects and that of versions, each with eight mixes of prefix, delimiter and starting key.
 None showed `show/1`, or any sign of it. So the fill ends by trying whether the store hides such a key, and then fails. It spares a bucket that its state or a mark shows to be a mirror's. MinIO lists an upload only by its whole name, so the mirror leaves `.shardwright-copy-of-any` for that.
 
-**What remains.** A fill whose key may not write to the store only warns that it cannot try. A mirror's copy is trusted even if something else has written there too.
+A fill whose key may not write to the store cannot try. At first it only warned. Now it adds all that is listed and fails: `a_fill_that_cannot_try_whether_the_store_hides_keys_adds_all_and_does_not_succeed`.
+
+**What remains.** A mirror's copy is trusted even if something else has written there too.
 
 **Test.** `a_fill_does_not_succeed_if_another_writer_may_have_hidden_keys_in_minio`, `no_key_is_left_behind_a_delete_marker_in_minio`, `no_key_is_sent_that_minio_would_hide_or_that_would_hide_others`, `no_key_is_sent_that_seaweedfs_would_hide_or_that_would_spoil_others`,
 “keys that an earlier release left unlisted in minio are named” (since removed or renamed) and `a_key_that_a_store_leaves_out_of_its_listings_for_no_known_reason_is_named`.

@@ -1,5 +1,6 @@
 //! Filling a new cluster from the copy.
 
+use anyhow::Context;
 use rustix::process::Signal;
 
 use super::proxy::{disguised, refusal, serve, withholding};
@@ -9,7 +10,7 @@ use super::{
 };
 use crate::harness::backup::empty_cluster;
 use crate::harness::mirror::{start, write_odd_objects};
-use crate::harness::{BUCKET, Cluster, colliding, fails, succeeds};
+use crate::harness::{BUCKET, Cluster, colliding, expect_failure, fails, succeeds};
 
 #[tokio::test]
 async fn a_copy_fills_a_new_cluster_and_is_merged_with_no_other() {
@@ -44,6 +45,43 @@ async fn a_second_fill_adds_the_rest_but_not_what_a_client_has_deleted() {
     new.client().delete(BUCKET, "deleted").await.unwrap();
     assert!(fails(&mut command(&new, &copy, "--fill")).await.contains("\"deleted\""));
     assert_holds(&new, "deleted rest=value").await;
+}
+
+#[tokio::test]
+async fn a_second_fill_leaves_out_what_was_deleted_before_a_trim_unless_its_state_is_lost() {
+    let (source, copy, new) = (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "deleted", "value").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    succeeds(&mut command(&new, &copy, "--fill")).await;
+    put(&copy, "rest", "value").await;
+    new.client().delete(BUCKET, "deleted").await.unwrap();
+    new.client().trim(u64::MAX).await.unwrap();
+    assert!(fails(&mut command(&new, &copy, "--fill")).await.contains("\"deleted\""));
+    assert_holds(&new, "deleted rest=value").await;
+
+    std::fs::remove_dir_all(new.site.path("mirror")).unwrap();
+    crate::harness::run(&mut command(&new, &copy, "--fill")).await;
+    let verdict = value(&new, "deleted").await.is_none().then_some(()).context("it is back");
+    expect_failure("resumed-fill-undoes-a-delete", "it is back", verdict);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fill_that_cannot_try_whether_the_store_hides_keys_adds_all_and_does_not_succeed() {
+    let (new, copy) = (empty_cluster().await, Cluster::new(1).await);
+    put(&copy, "key", "value").await;
+    let server = copy.endpoint(0).to_owned();
+    let proxy = serve(move |request| {
+        let server = server.clone();
+        async move {
+            match request.head.starts_with("PUT") {
+                true => refusal(403),
+                false => disguised(request.send(&server).await),
+            }
+        }
+    });
+    let complaint = fails(&mut command_through(&new, (&proxy.await, &copy), "--fill")).await;
+    assert!(complaint.contains("some stores hide keys"), "{complaint}");
+    assert_holds(&new, "key=value").await;
 }
 
 /// No ETag can show that such an object has been read in full.

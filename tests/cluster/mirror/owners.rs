@@ -1,12 +1,12 @@
 //! A bucket's name passes to another owner.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right, Versioning};
 
 use super::proxy::{disguised, withholding};
 use super::{assert_holds, command, command_through, put};
 use crate::harness::mirror::{caught_up, start, tags};
-use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
+use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure, fails, run, succeeds};
 
 /// The bucket must have only the keys `old` and `same`. The new one has `same` and `secret`.
 async fn pass_on(source: &Cluster) {
@@ -73,15 +73,73 @@ async fn a_new_bucket_gets_a_new_copy_if_the_former_one_was_idle_since_an_earlie
     put(&source, "old same", "public").await;
     succeeds(&mut command(&source, &copy, "--once")).await;
     let former = give_access(&copy).await;
+    make_state_earlier(&source);
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    pass_on(&source).await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    assert_private(&copy, &former).await;
+}
+
+fn make_state_earlier(source: &Cluster) {
     let path = source.site.path("mirror/progress.json");
     let mut state: serde_json::Value =
         serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     assert!(state.as_object_mut().unwrap().remove("begun_at").is_some());
     std::fs::write(&path, state.to_string()).unwrap();
+}
+
+#[tokio::test]
+async fn a_bucket_that_has_passed_on_before_the_first_run_on_an_earlier_state_gets_a_new_copy() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "old same", "public").await;
     succeeds(&mut command(&source, &copy, "--once")).await;
+    let former = give_access(&copy).await;
+    make_state_earlier(&source);
     pass_on(&source).await;
     succeeds(&mut command(&source, &copy, "--once")).await;
     assert_private(&copy, &former).await;
+}
+
+#[tokio::test]
+async fn without_the_state_only_its_mark_shows_that_a_copy_is_of_an_earlier_bucket() {
+    for has_mark in [true, false] {
+        let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+        put(&source, "old same", "public").await;
+        succeeds(&mut command(&source, &copy, "--once")).await;
+        let former = give_access(&copy).await;
+        pass_on(&source).await;
+        std::fs::remove_dir_all(source.site.path("mirror")).unwrap();
+        if !has_mark {
+            for mark in copy.client().unfinished(BUCKET, "").await.unwrap() {
+                copy.client().abort_upload(&mark.upload).await.unwrap();
+            }
+            run(&mut command(&source, &copy, "--once")).await;
+            let has_leaked = copy.client().get(BUCKET, "secret").await.unwrap().is_some();
+            let verdict = (!has_leaked).then_some(()).context("it is in the former copy");
+            return expect_failure("mirror-joins-two-owners", "in the former copy", verdict);
+        }
+        for _ in 0..2 {
+            let complaint = fails(&mut command(&source, &copy, "--once --overwrite")).await;
+            assert!(complaint.contains("is a new bucket"), "{complaint}");
+            assert_holds(&copy, "old=public same=public secret").await;
+        }
+        for key in ["old", "same"] {
+            copy.client().delete(BUCKET, key).await.unwrap();
+        }
+        succeeds(&mut command(&source, &copy, "--once")).await;
+        assert_private(&copy, &former).await;
+    }
+}
+
+#[tokio::test]
+async fn the_operator_may_give_a_copy_to_a_later_bucket_of_another_name() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "old", "public").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    source.client().create_bucket("later").await.unwrap();
+    source.client().put("later", "new", "value").await.unwrap();
+    succeeds(&mut command(&source, &copy, &format!("--once --delete-extra later={BUCKET}"))).await;
+    assert_holds(&copy, "old new=value").await;
 }
 
 #[tokio::test]

@@ -18,20 +18,6 @@ impl Feed<'_> {
         Ok(self.prepared.contains(bucket))
     }
 
-    /// Gives a reach to each copy that an earlier release has made, before its bucket can pass to another owner.
-    pub(super) async fn note_owners(&mut self) -> Result<()> {
-        let unnoted = {
-            let known = self.mirror.state.known.lock();
-            Vec::from_iter(
-                known.buckets.keys().filter(|it| !known.begun_at.contains_key(*it)).cloned(),
-            )
-        };
-        for bucket in unnoted {
-            self.has_unsaved_buckets |= self.check_owner(&bucket, None).await?;
-        }
-        Ok(())
-    }
-
     /// Retires a copy that is of an earlier bucket of this name, and returns whether the bucket may be copied.
     /// A line of the log may have shown that one was `created_at` a position.
     pub(super) async fn check_owner(
@@ -44,7 +30,13 @@ impl Feed<'_> {
         let told = self.copier.source.bucket_created_at(bucket).await;
         let shown = self.held_names.get(bucket).copied();
         let created_at = told.context("reading the source's bucket")?.max(created_at).max(shown);
-        let reach = owners::reach(&state.known.lock(), &schedule.lock(), bucket);
+        let mut reach = owners::reach(&state.known.lock(), &schedule.lock(), bucket);
+        if reach.is_none() && !options.start_over && !state.known.lock().reassigned.contains(name) {
+            // The state may have been lost, or the bucket left out for a while.
+            let marked = witness::reached(&self.copier, name, self.stores.source_cluster()).await?;
+            reach = marked.filter(|&it| created_at > Some(it));
+            state.known.lock().begun_at.extend(reach.map(|at| (bucket.into(), at)));
+        }
         if let Some(at) = created_at.filter(|_| reach.is_some() && created_at > reach) {
             self.prepared.remove(bucket);
             if !owners::retire(self.mirror, &self.copier, bucket, name).await? {

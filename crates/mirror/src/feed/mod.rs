@@ -200,7 +200,6 @@ impl<'a> Feed<'a> {
     }
 
     async fn keys_in(&mut self, lines: &[LogLine]) -> Result<Vec<(Key, Approach)>> {
-        self.note_owners().await?;
         let mut keys = Vec::new();
         for line in lines {
             if let Some(bucket) = line.bucket.as_ref().filter(|_| line.op == LogOp::CreateBucket) {

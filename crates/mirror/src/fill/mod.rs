@@ -3,6 +3,7 @@
 //! A copy does not say how new its objects are, so it is never merged with a cluster's own history. This
 //! only adds objects, and refuses a cluster that has another value for any key of the copy.
 
+mod added;
 mod deleted;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use shardwright_client::{Error, Listed};
 use tokio::time::timeout;
 use tracing::warn;
 
+use self::added::Added;
 use self::deleted::Deleted;
 use crate::copier::{Copied, Copier};
 use crate::destination::{Destination, PATIENCE};
@@ -80,7 +82,8 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
         }
     }
     let may_be_source = known.source_cluster.is_none() && !are_all_marked;
-    let deleted = Deleted::read(&forward.source.giving_up_after(PATIENCE), &buckets, may_be_source)
+    let earlier = (Added::open(&options.state_dir, cluster)?, may_be_source);
+    let deleted = Deleted::read(&forward.source.giving_up_after(PATIENCE), &buckets, earlier)
         .await
         .context("reading the cluster's log")?;
     let fill = Fill { mirror, copiers, buckets, deleted };
@@ -94,17 +97,19 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
 /// A mirror sends no key that the store would hide, but any other writer of these buckets may have.
 async fn check_none_hidden(copy: &Destination, names: &[String]) -> Result<()> {
     for name in names {
-        match names::hides_nested(copy, name).await {
-            Err(error @ Error::Refused(_)) => {
-                warn!("cannot try whether the store lists every key of {name}: {error}")
-            }
-            hides => ensure!(
-                !hides.context("trying whether the store lists every key")?,
-                "the cluster has all that the store lists, but this store hides a key such as a/b behind an \
-                 object a, and nothing shows that only a mirror has written {name}. Copy any such keys by \
-                 name; or, if a mirror has written it, give its --state"
-            ),
-        }
+        let hides = names::hides_nested(copy, name).await.with_context(|| {
+            format!(
+                "the cluster has all that the store lists, but some stores hide keys. To try whether this \
+                 one does, the fill needs a key that may put and delete in {name}; or, if a mirror has \
+                 written that, its --state"
+            )
+        });
+        ensure!(
+            !hides?,
+            "the cluster has all that the store lists, but this store hides a key such as a/b behind an \
+             object a, and nothing shows that only a mirror has written {name}. Copy any such keys by \
+             name; or, if a mirror has written it, give its --state"
+        );
     }
     Ok(())
 }
@@ -158,7 +163,7 @@ impl Fill<'_> {
                     }
                 }
             }
-            Ok(())
+            self.deleted.added.insert(bucket, &key.key)
         };
         self.each(add).await.context("the cluster is not filled yet")?;
 
