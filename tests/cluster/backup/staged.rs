@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::Context;
 use shardwright_api::Versioning;
 
-use super::credentials::{confirm, issue, statuses};
+use super::credentials::{confirm, issue, revoke, statuses};
 use super::generated::interrupt;
 use super::stalled::Stalled;
 use super::{command, heads, leaves_out, objects, ok, refused};
@@ -315,6 +315,22 @@ async fn the_heads_tokens_come_back_although_the_cluster_has_issued_others_betwe
     assert_eq!(statuses(&new, &later).await, [200; 2]);
     confirm(&new).await;
     assert_eq!(statuses(&new, &earlier).await, [200; 2]);
+}
+
+#[tokio::test]
+async fn revocations_between_the_stages_take_no_other_token_with_them() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    source.client().put(BUCKET, "key", "value").await.unwrap();
+    let (leaked, sound) = (issue(&source).await, issue(&source).await);
+    ok(&source, &store, "run").await;
+    ok(&new, &store, &format!("restore --only {BUCKET}")).await;
+    revoke(&new, &leaked[1..]).await;
+    revoke(&new, &issue(&new).await).await;
+    ok(&new, &store, "restore --keep").await;
+    confirm(&new).await;
+    assert_eq!(statuses(&new, &sound).await, [200; 2]);
+    assert_eq!(statuses(&new, &leaked).await[1], 403);
 }
 
 #[tokio::test]

@@ -175,8 +175,7 @@ impl Machine {
         }
         let serials = self.serials_for(bucket, usize::MAX)?;
         // One pass would revoke the reserved numbers too.
-        let keys = &self.meta.catalog.keyring.earlier_token_keys;
-        let has_reserved = keys.iter().any(|(_, key)| key.is_placeholder());
+        let has_reserved = self.has_reserved_in(&(0..TokenSerial::MAX));
         if serials.len() as u64 * ROWS_PER_REVOCATION > self.meta.tokens.count && !has_reserved {
             return self.revoke_in_one_pass(bucket);
         }
@@ -291,12 +290,23 @@ impl Machine {
         let Some(gap) = self.meta.catalog.keyring.revoked_tokens.gap_around(serial) else {
             return Ok(());
         };
+        if self.has_reserved_in(&gap) {
+            return Ok(());
+        }
         // Older tokens tend to be removed first. So the forward scan usually finds a token at once,
         // and the backward range, which is full of tombstones, is not scanned.
         if !self.has_token_in(serial..gap.end)? && !self.has_token_in(gap.start..serial)? {
             self.keyring().revoked_tokens.insert(gap);
         }
         Ok(())
+    }
+
+    /// Whether any of these numbers is kept for a token that a restore has yet to bring.
+    fn has_reserved_in(&self, serials: &Range<TokenSerial>) -> bool {
+        let keys = &self.meta.catalog.keyring.earlier_token_keys;
+        let [first, last] =
+            [serials.start, serials.end - 1].map(|at| keys.partition_point(|it| it.0 < at));
+        keys.iter().take(last + 1).skip(first).any(|(_, key)| key.is_placeholder())
     }
 
     fn has_token_in(&mut self, serials: Range<TokenSerial>) -> Result<bool> {
