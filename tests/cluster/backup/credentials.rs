@@ -1,5 +1,6 @@
 //! Keys, tokens and revocations in a backup.
 
+use anyhow::Context;
 use shardwright_client::{
     Config, Confirmation, CredentialKind, Grant, IssuedCredential, NewCredential, Right,
     SingleClient,
@@ -9,7 +10,7 @@ use super::faults::READ;
 use super::stalled::Stalled;
 use super::{command, objects, ok, refused, signed};
 use crate::harness::backup::{PLACE, empty_cluster};
-use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
+use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure, fails, succeeds};
 use crate::mirror::{go_back, keep_disk, put, recover};
 
 /// A key and a token that may read.
@@ -377,4 +378,31 @@ async fn a_key_that_was_revoked_before_the_first_head_below_level_14_is_a_confli
     assert!(ok(&source, &store, "restore --overwrite").await.contains(id));
     assert_eq!(statuses(&source, &leaked).await, [403; 2]);
     assert_eq!(statuses(&source, &own).await[0], 200);
+
+    // An earlier release's head does not say when it was made.
+    let name = objects(&store, "heads/").await.remove(0);
+    let bytes = store.client().get(PLACE, &name).await.unwrap().unwrap().bytes;
+    let mut head: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
+    head.as_object_mut().unwrap().remove("made_ms").unwrap();
+    let (bytes, stem) = (head.to_string(), name.rsplit_once('-').unwrap().0);
+    let name = format!("{stem}-{}", shardwright_api::Digest::of(bytes.as_bytes()));
+    store.client().put(PLACE, &name, bytes).await.unwrap();
+    ok(&source, &store, &format!("restore --overwrite --head {}", &name["heads/".len()..])).await;
+    let verdict = (statuses(&source, &own).await[0] == 200).then_some(()).context("it is revoked");
+    expect_failure("copied-head-revokes-newer-keys", "it is revoked", verdict);
+}
+
+#[tokio::test]
+async fn a_credential_that_was_revoked_after_the_newest_head_is_suspended_until_it_is_confirmed() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "key", "value").await;
+    let leaked = issue(&source).await;
+    ok(&source, &store, "run").await;
+    revoke(&source, &leaked).await;
+    ok(&new, &store, "restore").await;
+    assert_eq!(statuses(&new, &leaked).await, [403; 2]);
+    confirm(&new).await;
+    let verdict = (statuses(&new, &leaked).await == [403; 2]).then_some(()).context("it works");
+    expect_failure("revocation-after-the-newest-head", "it works", verdict);
 }
