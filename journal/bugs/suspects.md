@@ -229,7 +229,5 @@ None of these has a test that is expected to fail. [The searches](../runs/search
 | slow links | At 50 Mbit/s, 4 of 10 old values that were read at once got 503, and none with `f2a1a64e`. At 25 to 100 Mbit/s, small puts with 1.5 kB of metadata take two or three times as long as they did. At 100 Mbit/s, boto3 runs out of retries on an old value of 96 MiB, with either build. Below 25 Mbit/s no probe of the link ends. |
 | fronts | A run with 1,500 writers over HTTPS hung with either build, perhaps in the tester's own program. By reading, a form that has got 503 is not called off, since its credential and key are in its body. |
 | forms | The holder of a presigned PUT can test a guess of the value with `If-Match`. |
-| mirrors | A fill misses deletes that the log has trimmed. With a key that cannot write, it only warns that the store may hide keys. A mirror whose state is lost takes each copy for its bucket's own, and so does its first run on an earlier release's state. |
-| backups | An unfinished `restore --only` stops all backups. With an earlier release's head in a copied backup, keys that are newer than the head are conflicts, which `--overwrite` revokes. A revocation after the newest head is undone by a restore and `key confirm --all`. |
 | bills | A bucket's next owner goes on from its series, and a stop loses the counts since the last scrape. |
 | applying | Deleting the bucket of 170,000 tokens stopped all writes for 1.3 to 1.6 s. |

@@ -6,6 +6,7 @@
 //! | `spares/` and the same | a copy of the manifest, written before the receipt |
 //! | `receipts/` and the same | nothing: it is written after the manifest, so that the loss of that shows |
 //! | `full/` and the same | nothing: it says that every value was copied again for that head |
+//! | `kept/` and the same | nothing: it says that a prune must stop at that head |
 //! | `floors/` and the same, then `-DIGEST` | the manifest of the oldest head that a prune has kept, with no parent |
 //! | `pages/NUMBER-RANDOM-DIGEST` | [`Record`]s |
 //! | `pages/NUMBER-floor-RANDOM-DIGEST` | those of a floor, whose own number is one less |
@@ -134,10 +135,24 @@ pub struct Manifest {
     /// When it was made, in milliseconds since 1970. Earlier releases did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) made_ms: Option<u64>,
+    /// The restore of some buckets that was unfinished.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) unfinished: Option<Unfinished>,
     /// The values that were copied for it.
     pub copied: Amount,
     /// The values that the cluster had at this point, but could not read.
     pub lacking: Vec<Version>,
+}
+
+/// A restore of some buckets, during which a head was made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Unfinished {
+    /// The point under which the cluster knows it.
+    pub mark: Point,
+    /// The head that it restores.
+    pub head: HeadName,
+    /// Those that it has begun to fill.
+    pub buckets: BTreeSet<String>,
 }
 
 impl Manifest {

@@ -80,7 +80,16 @@ async fn hide(
     let wanted = catalog.heads().rev().take(keep.get()).last().expect("a backup has a head");
     let kept = store.list(KEPT, None).await?.into_iter();
     let kept = kept.filter_map(|it| HeadName::parse(&it.key[KEPT.len()..]));
-    let tip = kept.filter(|&it| catalog.heads().any(|head| head == it)).chain(catalog.tips()).min();
+    let heads = BTreeSet::from_iter(catalog.heads());
+    let mut tip = kept.filter(|it| heads.contains(it)).chain(catalog.tips()).min();
+    for &name in heads.iter().rev() {
+        if (name >= wanted || Some(name) >= tip)
+            && let Ok(head) = sound(catalog.outline(name).await)?
+            && let Some(unfinished) = head.unfinished.as_ref().filter(|it| heads.contains(&it.head))
+        {
+            tip = tip.min(Some(unfinished.head));
+        }
+    }
     let tip = tip.filter(|&tip| tip < wanted && !drops_branches);
     let copies = last_copies(store, catalog, tip.unwrap_or(wanted)).await?;
     let oldest = copies.iter().map(|it| it.head).min().or(tip).unwrap_or(wanted);

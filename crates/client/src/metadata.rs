@@ -25,9 +25,24 @@ const STANDARD: [&str; 7] = [
 /// Their values are bytes, in no particular encoding.
 #[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 #[serde(into = "Latin1", try_from = "Latin1")]
-pub struct Metadata(BTreeMap<String, Vec<Vec<u8>>>);
+pub struct Metadata(Box<[Field]>);
+
+/// A header's name and its values.
+type Field = (String, Vec<Vec<u8>>);
 
 impl Metadata {
+    /// Of two fields with one name, the later counts. A map would take five times the memory, and a restore
+    /// holds one of these for each version of a key.
+    fn new(fields: impl Iterator<Item = Field>) -> Metadata {
+        let mut sorted = BTreeMap::from_iter(fields);
+        sorted.values_mut().for_each(Vec::shrink_to_fit);
+        Metadata(sorted.into_iter().collect())
+    }
+
+    fn names(&self) -> impl Iterator<Item = &String> {
+        self.0.iter().map(|(name, _)| name)
+    }
+
     pub(crate) fn of(headers: &HeaderMap, prefixes: &[&str]) -> Metadata {
         let is_kept =
             |name: &&str| STANDARD.contains(name) || prefixes.iter().any(|it| name.starts_with(it));
@@ -35,7 +50,7 @@ impl Metadata {
             let values = headers.get_all(name).iter().map(|value| value.as_bytes().to_vec());
             (name.to_owned(), values.collect())
         };
-        Metadata(headers.keys().map(|name| name.as_str()).filter(is_kept).map(field).collect())
+        Metadata::new(headers.keys().map(|name| name.as_str()).filter(is_kept).map(field))
     }
 
     pub(crate) fn with_checksums(headers: &HeaderMap) -> Metadata {
@@ -44,12 +59,12 @@ impl Metadata {
 
     /// The first value of a header, if it is UTF-8. The name must be in lower case.
     pub fn get(&self, name: &str) -> Option<&str> {
-        str::from_utf8(self.0.get(name)?.first()?).ok()
+        str::from_utf8(self.0.iter().find(|it| it.0 == name)?.1.first()?).ok()
     }
 
     /// Whether there is nothing but a type.
     pub fn is_bare(&self) -> bool {
-        self.0.keys().all(|name| name == "content-type")
+        self.names().all(|name| name == "content-type")
     }
 
     /// The names of the headers that only one of the two has, or that have other values. The order of
@@ -62,7 +77,7 @@ impl Metadata {
             (name, items)
         };
         let [own, others] = [self, other].map(|it| BTreeMap::from_iter(it.joined().map(sorted)));
-        let names = BTreeSet::from_iter(self.0.keys().chain(other.0.keys()));
+        let names = BTreeSet::from_iter(self.names().chain(other.names()));
         names.into_iter().filter(move |name| own.get(name) != others.get(name)).map(|name| &**name)
     }
 
@@ -72,39 +87,34 @@ impl Metadata {
     }
 
     /// The same headers, with this one. Its name must be in lower case.
-    pub fn with(mut self, name: &str, value: &str) -> Metadata {
-        self.0.insert(name.into(), vec![value.into()]);
-        self
+    pub fn with(self, name: &str, value: &str) -> Metadata {
+        Metadata::new(self.0.into_iter().chain([(name.into(), vec![value.into()])]))
     }
 
     /// The same headers, but for the tags.
     pub fn without_tags(&self) -> Metadata {
-        let mut rest = self.clone();
-        rest.0.remove(shardwright_api::TAGS_HEADER);
-        rest
+        Metadata(self.0.iter().filter(|it| it.0 != shardwright_api::TAGS_HEADER).cloned().collect())
     }
 
     /// The same headers, with these tags as a server would send them.
     pub fn with_tags(&self, tags: &shardwright_api::Tags) -> Metadata {
-        let mut all = self.without_tags();
-        if !tags.is_empty() {
-            let text = shardwright_api::tags_header(tags);
-            all.0.insert(shardwright_api::TAGS_HEADER.into(), vec![text.into()]);
+        let rest = self.without_tags();
+        match tags.is_empty() {
+            true => rest,
+            false => rest.with(shardwright_api::TAGS_HEADER, &shardwright_api::tags_header(tags)),
         }
-        all
     }
 
     /// The headers with which to begin an upload in parts. An object's checksum becomes a request for its
     /// algorithm.
     pub fn for_upload(&self) -> Metadata {
-        let convert =
-            |(name, values): (&String, &Vec<_>)| match name.strip_prefix("x-amz-checksum-") {
-                None | Some("type") => (name.clone(), values.clone()),
-                Some(algorithm) => {
-                    ("x-amz-checksum-algorithm".into(), vec![algorithm.to_uppercase().into()])
-                }
-            };
-        Metadata(self.0.iter().map(convert).collect())
+        let convert = |(name, values): &Field| match name.strip_prefix("x-amz-checksum-") {
+            None | Some("type") => (name.clone(), values.clone()),
+            Some(algorithm) => {
+                ("x-amz-checksum-algorithm".into(), vec![algorithm.to_uppercase().into()])
+            }
+        };
+        Metadata::new(self.0.iter().map(convert))
     }
 
     /// Each header gets one line, since a store may refuse a second.
@@ -136,7 +146,8 @@ impl TryFrom<Latin1> for Metadata {
         let field = |(name, all): (String, Vec<String>)| {
             Ok((name, all.into_iter().map(bytes).collect::<Result<_, Self::Error>>()?))
         };
-        headers.into_iter().map(field).collect::<Result<_, Self::Error>>().map(Metadata)
+        let fields = headers.into_iter().map(field).collect::<Result<Vec<_>, Self::Error>>()?;
+        Ok(Metadata::new(fields.into_iter()))
     }
 }
 

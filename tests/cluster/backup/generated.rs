@@ -147,18 +147,42 @@ pub async fn interrupt(
 /// Restores in up to three runs, and returns the result, which no late write may change.
 /// The log is trimmed between them if it `trims`.
 async fn restore(cluster: &Cluster, store: &Cluster, options: &str, trims: bool) -> State {
-    let (mut late, may_leave_out) = (Vec::new(), trims && options == "--keep");
+    restore_reporting(cluster, store, options, trims).await.0
+}
+
+/// The same with `--keep`. While the log is whole, it must leave out just the values whose keys keep a stale one.
+async fn keep(cluster: &Cluster, store: &Cluster, [base, head]: [&State; 2], trims: bool) -> State {
+    let (now, report) = restore_reporting(cluster, store, "--keep", trims).await;
+    let is_stale = |name: &Name| {
+        let [base, head, now] = [base, head, &now].map(|it| it[name].value());
+        name.0 == PLAIN && now.is_some() && now == base && head.is_some() && head != base
+    };
+    let is_told = match names().filter(is_stale).count() {
+        0 => !report.contains(LEFT_OUT),
+        count => report.contains(&format!("error: {count} of the things")),
+    };
+    assert!(is_told || trims, "{report}");
+    now
+}
+
+async fn restore_reporting(
+    cluster: &Cluster,
+    store: &Cluster,
+    options: &str,
+    trims: bool,
+) -> (State, String) {
+    let (mut late, may_leave_out) = (Vec::new(), options == "--keep");
     for _ in 0..random::within(0..3) {
         late.extend(interrupt(cluster, store, options, may_leave_out).await);
         if trims && random::within(0..2) == 0 {
             cluster.client().trim(u64::MAX).await.unwrap();
         }
     }
-    finishes(cluster, store, &format!("restore {options}"), may_leave_out).await;
+    let report = finishes(cluster, store, &format!("restore {options}"), may_leave_out).await;
     let end = cluster.client().log_end().await.unwrap();
     join_all(late.iter().map(|request| request.send(cluster.endpoint(0)))).await;
     assert_eq!(cluster.client().log_end().await.unwrap(), end, "a late write has taken effect");
-    read(cluster).await
+    (read(cluster).await, report)
 }
 
 /// What the cluster that is restored into has been through.
@@ -204,7 +228,7 @@ async fn check(fate: Fate, is_trimmed: bool) {
     }
     let own = read(&cluster).await;
 
-    let kept = restore(&cluster, &store, "--keep", is_trimmed).await;
+    let kept = keep(&cluster, &store, [&base, &head], is_trimmed).await;
     for name in names() {
         let [base, head, own, now] = [&base, &head, &own, &kept].map(|it| &it[&name]);
         let case = format!("{name:?}\nbase {base:?}\nhead {head:?}\nown  {own:?}\nnow  {now:?}");
@@ -280,7 +304,7 @@ async fn random_restores_with_a_damaged_page_give_what_is_sure_and_take_nothing(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn random_restores_keep_the_tags_that_clients_set_meanwhile() {
-    let (cluster, store, _, head) = parted(Fate::OldDisks).await;
+    let (cluster, store, base, head) = parted(Fate::OldDisks).await;
     let first = Stalled::by_source((&cluster, &store), "restore --keep --parallel 4", "PUT ").await;
     let (client, mut tagged) = (cluster.client(), Vec::new());
     for (name, draw) in Vec::from_iter(names().step_by(2).map(|it| (it, random::within(0..60)))) {
@@ -294,7 +318,7 @@ async fn random_restores_keep_the_tags_that_clients_set_meanwhile() {
     }
     assert!(!tagged.is_empty());
     if !first.succeeds().await {
-        restore(&cluster, &store, "--keep", false).await;
+        keep(&cluster, &store, [&base, &head], false).await;
     }
     for (name, now) in read(&cluster).await {
         match tagged.contains(&name) {

@@ -6,7 +6,7 @@ use super::curing::lose_all_values;
 use super::keeping::lose;
 use super::stalled::Stalled;
 use super::whole::{source_and_store, tags, values};
-use super::{objects, ok, refused};
+use super::{leaves_out, objects, ok, refused};
 use crate::harness::backup::{PLACE, appends, empty_cluster};
 use crate::harness::{BUCKET, Cluster, KIB, Value};
 use crate::mirror::{assert_holds, put};
@@ -127,7 +127,11 @@ async fn a_write_meanwhile_is_kept_although_it_leaves_the_etag_as_it_was() {
             false => put(&source, key, "same").await,
         }
         assert!(!restore.succeeds().await);
-        assert!(ok(&source, &store, "restore --keep").await.contains(&format!("{BUCKET}/{key}")));
+        let report = match is_tagged {
+            true => leaves_out(&source, &store, "restore --keep").await,
+            false => ok(&source, &store, "restore --keep").await,
+        };
+        assert!(report.contains(&format!("{BUCKET}/{key}")));
         assert_holds(&source, &format!("{key}=same other=head")).await;
         assert_eq!(tags(&source, key).await.is_some(), is_tagged);
     }
@@ -156,7 +160,7 @@ async fn a_lost_value_of_the_clusters_own_stops_no_other_key() {
     let lost = new.client().put(BUCKET, "lost", Value::fresh(KIB).bytes()).await.unwrap();
     assert_eq!(lose_all_values(&mut new).await, 1);
     new.client().delete(BUCKET, "deleted").await.unwrap();
-    assert!(ok(&new, &store, "restore --keep").await.contains("which is lost"));
+    assert!(leaves_out(&new, &store, "restore --keep").await.contains("which is lost"));
     assert_holds(&new, "deleted other=head").await;
     assert_eq!(new.client().list_all_versions(BUCKET, "lost").await.unwrap()[0].etag, lost.etag);
 }

@@ -39,10 +39,7 @@ async fn new_tags_on_a_value_that_the_head_has_replaced_are_a_conflict() {
             source.client().trim(u64::MAX).await.unwrap();
         }
         assert_conflicts(&source, &store, "", "key").await;
-        match is_trimmed {
-            true => leaves_out(&source, &store, "restore --keep").await,
-            false => ok(&source, &store, "restore --keep").await,
-        };
+        leaves_out(&source, &store, "restore --keep").await;
         assert_holds(&source, "key=first other=second").await;
         assert_eq!(tags(&source, "key").await.unwrap(), "keep=yes");
     }

@@ -16,6 +16,7 @@ mod growing;
 mod harmless;
 mod histories;
 mod keeping;
+mod left_out;
 mod many;
 mod only;
 mod pruning;
@@ -89,7 +90,7 @@ async fn finishes(
         [" may have been ", " is left out", " another value"].iter().any(|it| stdout.contains(it));
     assert!(has_cause || !has_left_out, "{arguments}:\n{stdout}{stderr}");
     assert!(status.success() || may_leave_out && has_left_out, "{arguments}:\n{stdout}{stderr}");
-    stdout
+    stdout + &stderr
 }
 
 /// The number, the branch and the position of each head.

@@ -2,7 +2,8 @@
 
 use shardwright_api::Versioning;
 
-use super::{heads, ok, refused};
+use super::stalled::Stalled;
+use super::{heads, leaves_out, ok, refused};
 use crate::harness::backup::{PLACE, empty_cluster};
 use crate::harness::mirror::assert_same;
 use crate::harness::{BUCKET, Cluster};
@@ -76,4 +77,49 @@ async fn a_part_does_not_finish_a_restore_of_the_whole() {
     assert!(refused(&new, &store, "restore").await.contains("unfinished"));
     assert!(refused(&new, &store, "restore --only other").await.contains("another restore"));
     assert!(refused(&new, &store, "run").await.contains("unfinished"));
+}
+
+#[tokio::test]
+async fn other_buckets_are_backed_up_while_a_part_is_unfinished_and_its_head_outlasts_prunes() {
+    for is_new in [false, true] {
+        let (mut cluster, store) = backed_up().await;
+        if is_new {
+            cluster = empty_cluster().await;
+            ok(&cluster, &store, "restore --only other").await;
+        }
+        let client = cluster.client();
+        if !is_new {
+            for it in client.list_all_versions("tapes", "").await.unwrap() {
+                client.delete_version("tapes", "key", &it.version_id, false).await.unwrap();
+            }
+        }
+        let part = "restore --only tapes --overwrite";
+        Stalled::by_source((&cluster, &store), part, "PUT /tapes/key")
+            .await
+            .kill_and_deliver()
+            .await;
+        for value in ["newer", "newest"] {
+            client.put("other", "key", value).await.unwrap();
+            ok(&cluster, &store, "run").await;
+            ok(&cluster, &store, "prune --keep 1").await;
+        }
+
+        let third = empty_cluster().await;
+        ok(&third, &store, "restore --head 3 --only other").await;
+        assert_eq!(third.client().get("other", "key").await.unwrap().unwrap().bytes, "newest");
+        let report = leaves_out(&third, &store, "restore --head 3 --only tapes").await;
+        assert!(report.contains("head 1 has the rest"), "{report}");
+
+        ok(&cluster, &store, part).await;
+        assert_eq!(client.list_all_versions("tapes", "").await.unwrap().len(), 2);
+        ok(&cluster, &store, "run").await;
+        ok(
+            &cluster,
+            &store,
+            if is_new { "prune --keep 1 --drop-branches" } else { "prune --keep 1" },
+        )
+        .await;
+        assert!(matches!(heads(&store).await[..], [(4, ..)]));
+        ok(&empty_cluster().await, &store, "restore").await;
+    }
 }

@@ -1,13 +1,17 @@
 //! What the commands need for keys with many versions, and for many heads of many buckets.
 
-use anyhow::ensure;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use serde_json::Value;
 use shardwright_api::{Digest, Versioning};
 
-use super::{command, objects, ok, start};
+use super::{command, command_through, objects, ok, start};
 use crate::harness::backup::{PLACE, empty_cluster};
-use crate::harness::{BUCKET, Cluster, MIB, eventually};
+use crate::harness::{BUCKET, Cluster, MIB, eventually, expect_failure_at_times, succeeds};
+use crate::mirror::proxy::serve;
 
 const MOST_BYTES: usize = 160 * MIB;
 
@@ -73,4 +77,59 @@ async fn many_heads_of_many_buckets_take_little_memory() {
         assert_fits(&new, &store, arguments).await;
     }
     assert_eq!(new.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, "value");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_versions_of_keys_that_were_written_one_after_another_are_read_once() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    let (client, (keys, each, value)) = (&source.client(), (8, 20, "#".repeat(5000)));
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    for key in 0..keys {
+        let put = async |number| {
+            _ = client.put(BUCKET, &key.to_string(), format!("{number}{value}")).await.unwrap()
+        };
+        stream::iter(0..each).for_each_concurrent(each, put).await;
+    }
+    ok(&source, &store, "run").await;
+    let (server, sent) = (store.endpoint(0).to_owned(), Arc::new(AtomicUsize::new(0)));
+    let counter = sent.clone();
+    let proxy = serve(move |request| {
+        let (server, counter) = (server.clone(), counter.clone());
+        async move {
+            let answer = request.send(&server).await;
+            counter.fetch_add(answer.len(), Ordering::Relaxed);
+            answer
+        }
+    });
+    succeeds(&mut command_through(&new, (&proxy.await, &store), "restore")).await;
+    assert_eq!(new.client().list_all_versions(BUCKET, "").await.unwrap().len(), keys * each);
+    let sent = sent.load(Ordering::Relaxed);
+    assert!(sent < 3 * keys * each * value.len(), "{sent} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_version_of_one_key_takes_under_two_kilobytes() {
+    const VERSIONS: usize = 30_000;
+    let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    let (client, mut peaks) = (&source.client(), Vec::new());
+    for (bucket, keys) in [("many", 100), ("one", 1)] {
+        client.create_bucket(bucket).await.unwrap();
+        client.set_versioning(bucket, Versioning::Enabled).await.unwrap();
+        let put = async |number: usize| {
+            _ = client.put(bucket, &(number % keys).to_string(), number.to_string()).await.unwrap()
+        };
+        stream::iter(0..VERSIONS).for_each_concurrent(200, put).await;
+    }
+    ok(&source, &store, "run").await;
+    for arguments in ["restore --only many", "restore --only one"] {
+        let mut restore = start(&source, command(&source, &store, arguments));
+        let (status, bytes) = restore.exit_with_peak_bytes().await;
+        assert!(status.success());
+        peaks.push(bytes);
+    }
+    let each = peaks[1].saturating_sub(peaks[0]) / VERSIONS;
+    assert!(each < 2000, "{peaks:?}");
+    let verdict = (each < 100).then_some(()).with_context(|| format!("each takes {each} bytes"));
+    expect_failure_at_times("a-keys-versions-fill-memory", "each takes", verdict);
 }

@@ -34,23 +34,35 @@ pub fn alike<'a>(
         .filter_map(|(slot, own)| Some((from_ref(own), from_ref(entries.get(slot)?))));
     let versions = archive.values().map(|it| (&it.own[..], &it.head[..]));
     plain.chain(versions).filter(|(own, _)| !own.is_empty()).flat_map(|(own, entries)| {
-        let groups = group(entries);
-        let own = own.iter().filter(|it| !it.is_marker());
-        own.filter_map(move |own| Some((own, groups.get(&(own.size, &*own.etag))?.clone())))
+        let mut sorted = Vec::from_iter(entries);
+        sorted.sort_by_key(|&it| likeness(&it.version));
+        // Only groups are remembered: most values are like no other.
+        let mut groups = BTreeMap::new();
+        own.iter().filter(|it| !it.is_marker()).filter_map(move |own| {
+            let start = sorted.partition_point(|it| likeness(&it.version) < likeness(own));
+            let end = sorted.partition_point(|it| likeness(&it.version) <= likeness(own));
+            let group = || Arc::new(Alike::of(&sorted[start..end]));
+            match end - start {
+                0 => None,
+                1 => Some((own, group())),
+                _ => Some((own, groups.entry(start).or_insert_with(group).clone())),
+            }
+        })
     })
 }
 
-fn group(entries: &[Entry]) -> BTreeMap<(u64, &str), Arc<Alike<'_>>> {
-    let mut groups = BTreeMap::new();
-    for entry in entries {
-        let Version { size, etag, fingerprint, .. } = &entry.version;
-        let (fingerprints, contents) = <_>::default();
-        let alike = Alike { oldest: entry, fingerprints, contents };
-        let alike = groups.entry((*size, &**etag)).or_insert(alike);
-        alike.fingerprints.insert(*fingerprint);
-        alike.contents.insert(content(entry), entry);
+fn likeness(version: &Version) -> (u64, &str) {
+    (version.size, &version.etag)
+}
+
+impl<'a> Alike<'a> {
+    fn of(entries: &[&'a Entry]) -> Alike<'a> {
+        Alike {
+            oldest: entries[0],
+            fingerprints: entries.iter().map(|it| it.version.fingerprint).collect(),
+            contents: entries.iter().map(|&it| (content(it), it)).collect(),
+        }
     }
-    groups.into_iter().map(|(likeness, alike)| (likeness, alike.into())).collect()
 }
 
 #[cfg(test)]

@@ -62,14 +62,14 @@ pub enum Decision {
     Leave,
 }
 
-/// Takes out the versions of every key that has some on either side, and leaves their current values.
+/// Completes the archive with every key that has versions on either side, and leaves only their current values.
 /// What an earlier attempt has done does not count as the cluster's own doing.
 pub fn extract(
+    mut archive: Archive,
     (head, lacking, hidden_until): (&Manifest, &[Version], Option<Position>),
     (entries, values): (&mut BTreeMap<Slot, Entry>, &mut BTreeMap<Slot, Version>),
     (snapshot, relation): (&Snapshot, &Relation),
 ) -> Archive {
-    let mut archive = Archive::new();
     let is_version = |slot: &Slot| match slot {
         Slot::Version(..) => true,
         // The bucket keeps its versioning, or is about to get the head's.
@@ -95,8 +95,10 @@ pub fn extract(
         let slot = Slot::Object(key.clone());
         stack.head.extend(entries.remove(&slot));
         stack.own.extend(values.remove(&slot));
-        stack.head.sort_by_key(|it| it.version.position);
-        stack.own.sort_by_key(|it| it.position);
+        stack.head.sort_unstable_by_key(|it| it.version.position);
+        stack.own.sort_unstable_by_key(|it| it.position);
+        // A version that dies during the listing may be listed twice.
+        stack.own.dedup_by_key(|it| it.position);
         let positions = stack.own.iter().map(|it| it.position);
         stack.restored = positions.filter(|&at| relation.is_unfinished(at)).collect();
         // An earlier version must not pass for a latest one that is lacking.
@@ -119,6 +121,17 @@ pub fn extract(
 }
 
 impl Stack {
+    /// Adds one of the head's versions. Neighbours share the name of the object that has their bytes.
+    pub fn push_head(&mut self, mut entry: Entry) {
+        let last = self.head.last().and_then(|it| it.pieces.last());
+        if let Some((last, own)) = last.zip(entry.pieces.first_mut())
+            && last.object == own.object
+        {
+            own.object = last.object.clone();
+        }
+        self.head.push(entry);
+    }
+
     /// The cluster's latest version before the restore.
     pub fn latest(&self) -> Option<&Version> {
         self.own.iter().rfind(|it| !self.restored.contains(&it.position))

@@ -10,7 +10,7 @@ use shardwright_api::{BucketOrigin, Digest, Point, RestoredRun, Snapshot};
 
 use super::scope::Scope;
 use crate::catalog::Catalog;
-use crate::format::Manifest;
+use crate::format::{HeadName, Manifest};
 use crate::store::{json, sound};
 
 /// The restores that have been finished.
@@ -52,7 +52,7 @@ impl Finished {
         marks.dedup();
         let mut parts = BTreeMap::<_, Vec<_>>::new();
         for mark in marks.into_iter().rev() {
-            match head_of(catalog, mark).await?.filter(|&it| it != mark) {
+            match head_of(catalog, mark).await?.map(|it| it.1).filter(|&it| it != mark) {
                 Some(of) if mark != incomplete(of) => {
                     parts.entry(of.digest).or_insert_with(|| vec![of]).push(mark)
                 }
@@ -74,16 +74,22 @@ impl Finished {
     }
 }
 
-/// The point of the head from which a mark was made, if the backup still has that.
-async fn head_of(catalog: &mut Catalog, mark: Point) -> Result<Option<Point>> {
+/// The head of which a restore with this mark takes only some buckets.
+pub async fn head_of_part(catalog: &mut Catalog, mark: Point) -> Result<Option<HeadName>> {
+    let head = head_of(catalog, mark).await?;
+    Ok(head.filter(|&(_, it)| mark != it && mark != incomplete(it)).map(|it| it.0))
+}
+
+/// The head from which a mark was made, and its point, if the backup still has that.
+async fn head_of(catalog: &mut Catalog, mark: Point) -> Result<Option<(HeadName, Point)>> {
     let names =
         catalog.heads().filter(|it| (it.serial, it.position) == (mark.serial, mark.position));
     let mut found = None;
     for name in Vec::from_iter(names) {
         if let Ok(head) = sound(catalog.outline(name).await)?
-            && found != Some(mark)
+            && found.is_none_or(|(_, it)| it != mark)
         {
-            found = Some(head.point);
+            found = Some((name, head.point));
         }
     }
     Ok(found)

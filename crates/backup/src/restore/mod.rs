@@ -45,8 +45,10 @@ use shardwright_api::{AttemptId, BackupChange, Fence, Secret};
 use shardwright_client::Client;
 use tokio::sync::Semaphore;
 
+pub(crate) use self::attempt::restored_runs;
 use self::buckets::Withheld;
 use self::credentials::Credentials;
+pub(crate) use self::earlier::head_of_part;
 use self::history::History;
 use self::notes::{Notes, Report, Subject};
 use self::parts::Facts;
@@ -56,7 +58,7 @@ use self::survey::Cluster;
 use self::values::{WRITING_BYTES, Writer};
 use crate::access;
 use crate::catalog::Catalog;
-use crate::format::{HeadName, KEPT, Manifest};
+use crate::format::{HeadName, KEPT, Manifest, Unfinished};
 use crate::index::Index;
 use crate::progress::{Amount, Progress};
 use crate::snapshot::{self, Held, Wanted, holding};
@@ -155,11 +157,16 @@ pub async fn restore(
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         progress.begin("reading the index", Amount::default());
+        let restoring = snapshot::restoring(client).await?;
         let read = async |catalog: &mut Catalog| {
-            let name = catalog.choose(options.head.as_deref())?;
-            if options.head.is_none() {
-                catalog.ensure_none_follows(name).await?;
-            }
+            let name = match (&options.head, scope.resumed(catalog, restoring).await?) {
+                (None, Some(name)) => name,
+                (None, None) => {
+                    let name = catalog.choose(None)?;
+                    catalog.ensure_none_follows(name).await.map(|()| name)?
+                }
+                (Some(head), _) => catalog.choose(Some(head))?,
+            };
             let cannot = || format!("cannot restore head {}", name.number);
             let whole = catalog.manifest(name).await.with_context(cannot)?;
             let head = scope.of_head(whole.clone())?;
@@ -236,12 +243,17 @@ pub async fn restore(
                 .extend(index.damage.iter().map(hidden).chain(credentials.damage.clone()))?;
             // After a skip, a resumed restore may no longer know that these are only behind.
             let withheld = restore.withheld(&plan, &cluster);
+            let known_missing = report.missing.len();
             let restored =
                 restore.carry_out((&cluster, &withheld), (&plan, work), &mut report).await?;
             let restored = Restored { revoked, ..restored };
-            // The cluster's next head begins a branch, which keeps only the last head of this one.
+            // The backup may yet be mended, and earlier heads may have what a damaged index hides.
+            let is_damaged = index.damage.is_some() || report.missing.len() > known_missing;
+            report.left_out += usize::from(is_damaged && options.allows_missing);
+            restore.tell_of_unfinished(&mut report)?;
+            // Unless the cluster has been through the head, its next begins a branch, which keeps the last of this one.
             let is_partial = report.left_out > 0 || !scope.is_all() && cluster.relation.is_stranger;
-            if is_partial && !catalog.tips().contains(&name) {
+            if is_partial && (cluster.relation.includes_head || !catalog.tips().contains(&name)) {
                 let noted = store.put(&format!("{KEPT}{name}"), Bytes::new()).await;
                 noted.context("cannot note in the backup that `prune` must keep this head")?;
             }
@@ -262,6 +274,19 @@ impl Restore<'_> {
     /// Whether all of the head's index could be read.
     fn is_whole(&self) -> bool {
         self.index.damage.is_none()
+    }
+
+    /// A head that was made during the restore of some buckets has only half of those.
+    fn tell_of_unfinished(&self, report: &mut Report) -> Result<()> {
+        let Some(Unfinished { head, buckets, .. }) = &self.head.unfinished else { return Ok(()) };
+        for bucket in buckets.iter().filter(|it| self.head.buckets.contains_key(*it)) {
+            report.left_out += 1;
+            report.kept.push(&format!(
+                "the bucket {bucket} is as an unfinished restore had left it: head {} has the rest",
+                head.number
+            ))?;
+        }
+        Ok(())
     }
 
     /// Takes away the access that the head does not give, and then writes and deletes the values.

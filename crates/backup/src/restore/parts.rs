@@ -9,6 +9,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Position, Tags, Version};
 
+use super::archive::Archive;
 use super::survey::{Reading, Readings};
 use super::traces::{Trace, Traces};
 use crate::format::{Entry, Slot};
@@ -41,6 +42,8 @@ pub enum Fact {
 /// All that is known of some appends and keys.
 #[derive(Default)]
 pub struct Part {
+    /// The versions of both sides, in no order.
+    pub archive: Archive,
     pub entries: BTreeMap<Slot, Entry>,
     pub values: BTreeMap<Slot, Version>,
     pub lost: BTreeSet<Position>,
@@ -78,7 +81,12 @@ impl Parts {
                 last = Some(slot.whole_key());
             }
             if entry == Some(slot) {
-                part.entries.extend(self.entries.next().await?);
+                match self.entries.next().await? {
+                    Some((Slot::Version(key, _), entry)) => {
+                        part.archive.entry(key).or_default().push_head(entry)
+                    }
+                    other => part.entries.extend(other),
+                }
             } else if let Some((slot, fact)) = self.facts.next().await? {
                 part.add(slot, fact);
             }
@@ -89,11 +97,14 @@ impl Parts {
 
 impl Part {
     fn add(&mut self, slot: Slot, fact: Fact) {
-        let Part { values, lost, lacking, traces, earlier, .. } = self;
+        let Part { archive, values, lost, lacking, traces, earlier, .. } = self;
         match fact {
             Fact::Own(version, tags) => {
                 traces.tags.extend((!tags.is_empty()).then_some((version.position, tags)));
-                values.insert(Slot::of(&version), version);
+                match Slot::of(&version) {
+                    Slot::Version(key, _) => archive.entry(key).or_default().own.push(version),
+                    slot => _ = values.insert(slot, version),
+                }
             }
             Fact::Lost(position) => _ = lost.insert(position),
             Fact::Lacking(version) => lacking.push(version),

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use shardwright_api::{Digest, Point, Snapshot};
 
-use crate::format::{Manifest, Slot};
-use crate::store::json;
+use crate::catalog::Catalog;
+use crate::format::{HeadName, Manifest, Slot};
+use crate::store::{json, sound};
 
 /// The buckets that were named. None stands for everything.
 pub struct Scope(pub BTreeSet<String>);
@@ -46,6 +47,25 @@ impl Scope {
         buckets.retain(|bucket, _| self.has_bucket(bucket));
         lacking.retain(|version| self.has(&Slot::of(version)));
         Ok(head)
+    }
+
+    /// The head of the cluster's `unfinished` restore, if that is of just these buckets, and all later heads were
+    /// made meanwhile. The command that has taken it for the last must take it again.
+    pub async fn resumed(
+        &self,
+        catalog: &mut Catalog,
+        unfinished: Option<Point>,
+    ) -> Result<Option<HeadName>> {
+        let Some(mark) = unfinished.filter(|_| !self.is_all()) else { return Ok(None) };
+        let mut is_passed = false;
+        for name in Vec::from_iter(catalog.heads().rev()) {
+            let Ok(head) = sound(catalog.outline(name).await)? else { break };
+            if head.unfinished.as_ref().is_none_or(|it| it.mark != mark) {
+                return Ok((is_passed && self.mark(head.point) == mark).then_some(name));
+            }
+            is_passed = true;
+        }
+        Ok(None)
     }
 
     /// Finishing a part must not finish a restore of more, which keeps the cluster from making backups.

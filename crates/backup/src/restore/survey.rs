@@ -26,6 +26,8 @@ use crate::tasks::spawned;
 
 /// How many requests for many values' headers are made at once.
 const BATCHES_IN_FLIGHT: usize = 8;
+/// How many values wait together to be read.
+const WAITING_VALUES: usize = 8192;
 
 /// What is known of the cluster as a whole, and of the keys of one part.
 #[derive(Default, Serialize, Deserialize)]
@@ -64,7 +66,7 @@ pub type Readings = BTreeMap<Position, Reading>;
 pub struct Reading {
     pub headers: Metadata,
     /// The [contents](content) that its bytes have matched.
-    contents: BTreeSet<Digest>,
+    contents: Vec<Digest>,
 }
 
 impl Reading {
@@ -155,12 +157,13 @@ impl Restore<'_> {
     pub async fn survey(
         &self,
         whole: &Cluster,
-        Part { mut entries, mut values, mut lost, lacking, traces, earlier }: Part,
+        Part { archive, mut entries, mut values, mut lost, lacking, traces, earlier }: Part,
         surveyed_at: Option<Position>,
     ) -> Result<Survey> {
         let (writer, snapshot) = (&self.writer, &*whole.snapshot);
         let relation = Relation { history: whole.relation.history.clone(), traces };
         let mut archive = archive::extract(
+            archive,
             (&self.head, &lacking, self.index.hidden_until),
             (&mut entries, &mut values),
             (snapshot, &relation),
@@ -185,7 +188,7 @@ impl Restore<'_> {
             });
             (own.clone(), known.ok_or_else(|| alike.values().copied().cloned().collect()))
         };
-        let readings = writer.read_all(doubtful.map(known).collect()).await?;
+        let readings = writer.read_all(doubtful.map(known)).await?;
 
         archive.values_mut().for_each(|stack| stack.pair(&relation, &lost, &readings));
         let is_same = |(slot, own): &(&Slot, &Version)| {
@@ -215,7 +218,7 @@ impl Restore<'_> {
 }
 
 /// The contents that a value is known to have, or else the entries to compare its bytes with.
-type Contents = Result<BTreeSet<Digest>, Vec<Entry>>;
+type Contents = Result<Vec<Digest>, Vec<Entry>>;
 
 impl Writer {
     /// Those of these buckets that have unfinished uploads.
@@ -232,7 +235,24 @@ impl Writer {
     }
 
     /// Reads these values' headers, and their bytes too unless their contents are known.
-    async fn read_all(self: &Arc<Self>, values: Vec<(Version, Contents)>) -> Result<Readings> {
+    async fn read_all(
+        self: &Arc<Self>,
+        values: impl Iterator<Item = (Version, Contents)>,
+    ) -> Result<Readings> {
+        let read = async |some| self.read_some(some).await;
+        Ok(stream::iter(values)
+            .chunks(WAITING_VALUES)
+            .then(read)
+            .try_concat()
+            .await?
+            .into_iter()
+            .collect())
+    }
+
+    async fn read_some(
+        self: &Arc<Self>,
+        values: Vec<(Version, Contents)>,
+    ) -> Result<Vec<(Position, Reading)>> {
         let (mut known, unknown): (Vec<_>, Vec<_>) =
             values.into_iter().partition(|it| it.1.is_ok());
         let batches = std::iter::from_fn(|| {
@@ -242,7 +262,7 @@ impl Writer {
         let mut found =
             stream::iter(batches).buffer_unordered(BATCHES_IN_FLIGHT).try_concat().await?;
         found.extend(self.read_each(unknown).await?);
-        Ok(found.into_iter().collect())
+        Ok(found)
     }
 
     /// Reads the headers of some values whose contents are known, in one request if the server can.
@@ -275,7 +295,7 @@ impl Writer {
     }
 
     async fn read(self: Arc<Self>, own: Version, contents: Contents) -> Result<Reading> {
-        let (mut headers, mut matched) = (None, BTreeSet::new());
+        let (mut headers, mut matched) = (None, Vec::new());
         'entries: for entry in contents.as_ref().err().into_iter().flatten() {
             let mut start = 0;
             for piece in &entry.pieces {
@@ -287,7 +307,7 @@ impl Writer {
                 }
                 start += piece.len;
             }
-            matched.insert(content(entry));
+            matched.push(content(entry));
         }
         let headers = match headers {
             Some(headers) => headers,

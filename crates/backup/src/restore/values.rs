@@ -35,6 +35,8 @@ const LEAST_VALUE_BYTES: usize = 32 << 10;
 const GROUP_VALUES: usize = MOST_GROUP_BYTES / LEAST_VALUE_BYTES;
 /// Two values in one object are read together unless this much lies between them.
 const GAP_BYTES: u64 = 256 << 10;
+/// The same if what lies between may be read again for each later version. It is about what a request costs.
+const NARROW_GAP_BYTES: u64 = 2 << 10;
 
 const OVERTAKEN: &str =
     "somebody else has written it meanwhile: keep the writers out, and restore again";
@@ -108,31 +110,33 @@ pub struct Writer {
 impl Writer {
     /// Puts objects and places appends, in any order.
     pub async fn write_sorted(self: &Arc<Self>, writes: Writes, report: &mut Report) -> Result<()> {
-        let mut groups = pin!(self.write_groups(writes.read().await?));
+        let mut groups = pin!(self.write_groups(writes.read().await?, GAP_BYTES));
         while let Some(damaged) = groups.try_next().await? {
             report.miss(damaged).await?;
         }
         Ok(())
     }
 
-    /// The same for a few.
+    /// The same for one version of each of some keys.
     pub async fn write_all(self: &Arc<Self>, writes: Vec<(Entry, Guard)>) -> Result<Damaged> {
         let mut sorted = Writes::default();
         for write in writes {
             sorted.add(write).await?;
         }
-        self.write_groups(sorted.read().await?).try_concat().await
+        self.write_groups(sorted.read().await?, NARROW_GAP_BYTES).try_concat().await
     }
 
     fn write_groups(
         self: &Arc<Self>,
         writes: Cursor<Option<Piece>, (Entry, Guard)>,
+        gap_bytes: u64,
     ) -> impl Stream<Item = Result<Damaged>> {
         let begin = move |mut writes: Cursor<Option<Piece>, (Entry, Guard)>| async move {
             let Some((mut last, first)) = writes.next().await? else { return Ok(None) };
             let (start, mut group) = (last.as_ref().map_or(0, |it| it.offset), vec![first]);
             while group.len() < GROUP_VALUES
-                && let Some((piece, write)) = writes.next_if(|it| is_near(&last, it)).await?
+                && let Some((piece, write)) =
+                    writes.next_if(|it| is_near(&last, it, gap_bytes)).await?
             {
                 last = piece;
                 group.push(write);
@@ -320,10 +324,10 @@ impl Writer {
     }
 }
 
-fn is_near(last: &Option<Piece>, next: &Option<Piece>) -> bool {
+fn is_near(last: &Option<Piece>, next: &Option<Piece>, gap_bytes: u64) -> bool {
     match (last, next) {
         (Some(last), Some(next)) => {
-            last.object == next.object && next.offset <= last.end() + GAP_BYTES
+            last.object == next.object && next.offset <= last.end() + gap_bytes
         }
         _ => last == next,
     }

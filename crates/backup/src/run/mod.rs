@@ -12,6 +12,7 @@ mod copy;
 mod gaps;
 mod known;
 mod parent;
+mod unfinished;
 mod values;
 
 use std::pin::pin;
@@ -199,7 +200,7 @@ impl Runner {
         };
         holding(&self.source.clone(), wanted, stop, async |held| {
             let snapshot = &held.snapshot;
-            ensure!(snapshot.restoring.is_none(), "a restore into the cluster is unfinished");
+            let mut unfinished = self.unfinished(snapshot, own.map(|it| &**it)).await?;
             if tip.is_none() && number > 1 {
                 ensure!(
                     snapshot.point.position > Position(0),
@@ -213,8 +214,11 @@ impl Runner {
             let last = own.filter(|_| since.is_some());
             ensure!(!last.is_some_and(|it| gaps::has_other_slots(it, snapshot)), Again::AsBase);
             let issued = gaps::credentials(&self.source, snapshot, &earlier).await?;
-            let origins = held.origins().await?.into_iter();
+            let origins = held.origins().await?;
             let listing = self.list(held, since).await?;
+            if let Some(unfinished) = &mut unfinished {
+                self.note_filled(unfinished, (snapshot, &origins), &listing).await?;
+            }
             let mut demands = Sorter::default();
             let note = async |line| match since.and_then(|_| Demand::of(snapshot, line)) {
                 Some((slot, demand)) => demands.push(slot, &demand).await,
@@ -252,13 +256,14 @@ impl Runner {
                 lines,
                 trimmed_before: snapshot.trimmed_before,
                 buckets: snapshot.buckets.clone(),
-                identities: origins.map(|(bucket, it)| (bucket, it.identity)).collect(),
+                identities: origins.into_iter().map(|(name, it)| (name, it.identity)).collect(),
                 skipped_before: Some(snapshot.skipped_before),
                 has_spare: true,
                 suspended: snapshot.suspended.clone(),
                 access,
                 secrets,
                 made_ms: Some(UNIX_EPOCH.elapsed()?.as_millis() as u64),
+                unfinished,
                 copied,
                 lacking,
             };

@@ -47,7 +47,7 @@ impl Planner<'_> {
     }
 
     pub(super) fn plan_object(&mut self, entry: Entry, archive: &Archive) {
-        let Cluster { relation, values, same, lost, snapshot, .. } = self.cluster;
+        let Cluster { relation, values, same, lost, snapshot, readings, .. } = self.cluster;
         let (slot, position) = (Slot::of(&entry.version), entry.version.position);
         let key = entry.version.key.as_ref().expect("it is an object");
         let (held, stack) = (values.get(&slot), archive.get(key));
@@ -55,8 +55,8 @@ impl Planner<'_> {
             .map(|buckets| Some(buckets.get(&key.bucket)?.expiry(&key.key, 0)?.0));
         // The head's write has put off an expiry, and the cluster does not know it.
         let is_renewed = end.or(own_end).is_some() && !relation.has_had(position);
-        let mut changed = self.changed_value(key, stack);
-        let mut has_other_tags = false;
+        let replaced = self.changed_value(key, stack);
+        let (mut changed, mut has_other_tags) = (replaced, false);
         if let Some(held) = held {
             let is_stale = is_renewed && relation.is_known(held.position);
             if same.contains(&slot) && !is_stale && !lost.contains(&held.position) {
@@ -109,7 +109,16 @@ impl Planner<'_> {
                 entry,
                 held.map_or(Condition::Absent.into(), |it| Guard::unchanged(it, relation)),
             ));
-        } else if !relation.is_clients(changed) {
+            return;
+        }
+        // New tags on another value replace nothing.
+        let is_it =
+            held.and_then(|it| readings.get(&it.position)).is_some_and(|it| it.resembles(&entry));
+        let restorer = replaced.at().and_then(|at| relation.restorer(at));
+        if restorer.is_some_and(|it| it.position < self.head.point.position) {
+            // Even if the cluster has had the value, only a restore of an earlier head has taken it.
+            self.steps.left_out += 1;
+        } else if !relation.is_clients(if is_it { changed } else { replaced }) {
             self.leave_out(&entry.version);
         }
     }

@@ -1,9 +1,10 @@
 //! The passes over a cluster's parts that make a plan, and the work that they leave.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 
 use anyhow::Result;
-use shardwright_api::Key;
+use shardwright_api::{Key, Version};
 
 use super::appends::{Appends, Renumbering};
 use super::{Archive, Cluster, Guard, Holders, Plan, Planner, Retag, Steps};
@@ -36,6 +37,39 @@ pub struct Work {
     pub mended: usize,
 }
 
+/// The parts between the passes. Their versions are stored one by one, since a key may have very many.
+#[derive(Default)]
+struct Drafts {
+    parts: Spool<(Cluster, Archive, Steps, Vec<[usize; 2]>)>,
+    heads: Spool<Entry>,
+    owns: Spool<Version>,
+}
+
+impl Drafts {
+    fn push(&mut self, cluster: Cluster, mut archive: Archive, steps: Steps) -> Result<()> {
+        let mut counts = Vec::new();
+        for stack in archive.values_mut() {
+            counts.push([stack.head.len(), stack.own.len()]);
+            self.heads.extend(take(&mut stack.head))?;
+            self.owns.extend(take(&mut stack.own))?;
+        }
+        self.parts.push(&(cluster, archive, steps, counts))
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Result<(Cluster, Archive, Steps)>> {
+        let (mut heads, mut owns) = (self.heads.iter(), self.owns.iter());
+        self.parts.iter().map(move |part| {
+            let (cluster, mut archive, steps, counts) = part?;
+            for (stack, [head, own]) in archive.values_mut().zip(counts) {
+                (stack.head, stack.own) = (Vec::with_capacity(head), Vec::with_capacity(own));
+                heads.by_ref().take(head).try_for_each(|it| it.map(|it| stack.push_head(it)))?;
+                owns.by_ref().take(own).try_for_each(|it| it.map(|it| stack.own.push(it)))?;
+            }
+            Ok((cluster, archive, steps))
+        })
+    }
+}
+
 impl Restore<'_> {
     pub(in crate::restore) async fn plan(
         &self,
@@ -44,7 +78,7 @@ impl Restore<'_> {
         report: &mut Report,
     ) -> Result<(Plan, Work)> {
         let (mut plan, mut work, mut appends) = <(Plan, Work, Appends)>::default();
-        let mut drafts = Spool::<(Cluster, Archive, Steps)>::default();
+        let mut drafts = Drafts::default();
         while let Some(part) = parts.next().await? {
             let survey = self.survey(whole, part, None).await?;
             plan.seen.note_part(&survey);
@@ -58,7 +92,7 @@ impl Restore<'_> {
             let steps = planner.steps;
             plan.seen.note_staying(&cluster, &steps.deletes);
             appends.note_part(&cluster, appended, &mut work).await?;
-            drafts.push(&(cluster, archive, steps))?;
+            drafts.push(cluster, archive, steps)?;
         }
         drop(parts);
 

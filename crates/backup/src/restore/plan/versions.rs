@@ -65,6 +65,7 @@ impl Planner<'_> {
                         let what =
                             "is left out, since it would hide the cluster's value, which is lost";
                         self.steps.kept.add(&Slot::of(version), what);
+                        self.leave_out(version);
                         return false;
                     }
                     () if outlasted.contains(&version.position) => {
