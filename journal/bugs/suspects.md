@@ -230,4 +230,5 @@ None of these has a test that is expected to fail. [The searches](../runs/search
 | fronts | A run with 1,500 writers over HTTPS hung with either build, perhaps in the tester's own program. By reading, a form that has got 503 is not called off, since its credential and key are in its body. |
 | forms | The holder of a presigned PUT can test a guess of the value with `If-Match`. |
 | bills | A bucket's next owner goes on from its series, and a stop loses the counts since the last scrape. |
+| uploads | A CreateMultipartUpload that is repeated with its write id, after the upload has ended, gets an id with another secret. The upload is begun once, and the secret ends with it. |
 | applying | Deleting the bucket of 170,000 tokens stopped all writes for 1.3 to 1.6 s. |

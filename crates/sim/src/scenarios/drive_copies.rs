@@ -90,7 +90,7 @@ fn nor_does_it_if_one_record_of_the_drive_has_rotted_or_is_lost() {
     });
     mount_late(&[(3, 1)], |disk, record| {
         if record.starts_with("number") {
-            disk.remove(record).expect("it is listed");
+            lose(disk, record);
         }
     });
 }
@@ -98,8 +98,12 @@ fn nor_does_it_if_one_record_of_the_drive_has_rotted_or_is_lost() {
 #[test]
 fn nor_does_it_if_both_records_are_lost() {
     super::expect_failure("old-copy-of-an-unrecorded-drive", "not durable", || {
-        mount_late(&[(3, 1)], |disk, record| disk.remove(record).expect("it is listed"));
+        mount_late(&[(3, 1)], lose);
     });
+}
+
+fn lose(disk: &MemoryDisk, record: &str) {
+    disk.remove(record).and_then(|()| disk.sync_dir("")).expect("it is listed");
 }
 
 /// Writes while the originals show. Before that, `harm` is given each record in the data directories.
@@ -107,11 +111,9 @@ fn mount_late(sizes: &[(usize, u64)], harm: fn(&MemoryDisk, &str)) {
     run_on_sizes(sizes, settings(), move |cluster| async move {
         let originals = move_to_copies(&cluster).await;
         for id in cluster.ids() {
-            cluster.stop(id, End::Kill);
             let disk = cluster.disk(id);
             let files = disk.files().into_iter().map(|file| file.0);
             files.filter(|it| it.contains("number-of-drive-")).for_each(|it| harm(&disk, &it));
-            disk.sync_dir("").expect("it works");
         }
         let listings = Vec::from_iter(originals.iter().map(MemoryDisk::files));
         let copies = mount(&cluster, originals).await;
