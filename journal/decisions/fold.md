@@ -30,11 +30,26 @@ Seeded histories found the first three within seconds.
 
 ## What it cost
 
-It was meant to leave less code, and did not. The fold has some 1,150 lines without its tests, and about 400 went from the two programs. One timer went, for the age of a run's first segment. The waits for silence and for a missing file stay, since no line says that a put will never come.
+It was meant to leave less code, and did not. The fold has some 1,200 lines without its tests. The two programs lost about 590 and gained about 540, many of those for other fixes. One timer went, for the age of a run's first segment. The waits for silence and for a missing file stay, since no line says that a put will never come.
 
 A segment no longer costs a HEAD in either program.
 
 [What no fold can tell](../bugs/live-video/clip-guesses.md#a-run-that-nobody-watched) is left out of the seeded histories, where a comment names each case.
+
+## A start
+
+`benchmarks/takeover --nodes 1` starts each command with 5,000 playlists of 150 segments, which it has already joined or recorded. The server and both commands shared three cores of a busy machine, and 20 live streams missed nothing.
+
+| build | `join` | `record` |
+|---|---|---|
+| before the fold, one run | not known | 34 s, 809 MiB |
+| the fold, one run | over 961 MiB | 11 s, 227 MiB |
+| and idle segments packed, three runs | 5.9, 4.9, 5.9 s, 540 MiB | 5.9, 5.3, 6.1 s, 226 MiB |
+
+The first two rows have no time for `join`, since its lag left out its listing, and so said 1 s. It now covers that. Packing changed nothing in `record`, whose second row was taken beside other tests.
+
+A `record` that has never seen those playlists must read the log for each. That took over 70 s when each read it alone. A directory's playlists now share one read: 17 s in one directory, and 25 s in 250, one run each. Those playlists shared their files, so the log was short.
+Each directory still makes the server scan its log, so thousands of directories with files of their own should take minutes. That was not measured, nor was a first start of `join`, which has 750,000 copies to make.
 
 ## Tests
 

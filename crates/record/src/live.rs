@@ -83,10 +83,9 @@ impl Live {
         Live { media, position, modified_ms: 1000 * document.modified_s, change, reader }
     }
 
-    fn moments(&self) -> impl Iterator<Item = (Moment, &Segment)> {
-        (self.media.first..)
-            .zip(&self.media.segments)
-            .filter_map(|(sequence, it)| Some((Moment::of(sequence, it)?, it)))
+    fn moments(&self) -> impl DoubleEndedIterator<Item = (Moment, &Segment)> {
+        let all = self.media.segments.iter().enumerate();
+        all.filter_map(|(at, it)| Some((Moment::of(self.media.first + at as u64, it)?, it)))
     }
 
     pub fn is_fresh(&self) -> bool {
@@ -234,10 +233,10 @@ impl Live {
 
     /// Whether to leave an entry out for now. Those after it wait too, so it must be far from leaving the playlist.
     fn awaits(&self, entry: &Entry, puts: &[Meant]) -> bool {
-        let later = (self.media.end() - 1 - entry.moment.sequence) as usize;
-        let edge_ms = self.media.segments.last().and_then(Segment::end_ms).unwrap_or_default();
-        let is_recent =
-            2 * later < self.media.segments.len() && edge_ms - entry.moment.end_ms < OVERTAKING_MS;
+        let Some((last, _)) = self.moments().next_back() else { return false };
+        let later = last.sequence - entry.moment.sequence;
+        let is_recent = 2 * later <= last.sequence - self.media.first
+            && last.end_ms - entry.moment.end_ms < OVERTAKING_MS;
         let is_whole = |at: usize| at == 0 && !entry.whole().is_gap;
         let may_come = |(at, meant): (usize, &Meant)| match meant {
             Meant::Stored(_) | Meant::Lost => false,

@@ -23,3 +23,8 @@ Three of about 30 more runs stalled in the same way. In the one whose log was re
 - In the last two runs the packager ran slower than real time. dash.js began at the live edge by the clock, which the media did not reach within 30 s. Without `join` it would fall back to the timeline, which the longer `timeShiftBufferDepth` prevents.
 
 Each playlist now shares a segment with the last: `a_version_that_brings_a_whole_window_shares_a_segment_with_the_last`. With that, 7 of 7 runs passed, on two cores of a machine with a load of 55 to 120. The stall had come in about one run of ten, so that does not yet show it to be gone.
+
+## With the fold
+
+Of 15 runs, three at a time on three cores, four stalled, all while six other tests shared those cores. In each, dash.js never began, and the manifest of one was read. The starved packagers had made 60 s of media in 113 s, and the manifest stated a depth of 128 s, so the player waited at the clock's edge for media that fell ever further behind. hls.js, which goes by the playlist, played on.
+So that stall takes encoders that are slower than real time. Stating the true depth would let dash.js begin, but brings back its stall after each outage, so nothing was changed.

@@ -205,7 +205,7 @@ impl Fold {
                 || wanted.segment.breaks > 0 && wanted.sequence > self.run.first;
             let is_insert = may_be_insert && put.position < start.max(floor);
             if !is_insert {
-                self.search(writes, wanted.media, put.position)?;
+                self.search(writes, wanted, put.position)?;
             }
             let is_orphan = self.run.orphans.is_some_and(|it| wanted.sequence >= it)
                 && listed.since > self.run.version
@@ -244,8 +244,9 @@ impl Fold {
     }
 
     /// Looks for the end of a run that nobody watched, among the writes from a position on.
-    fn search(&mut self, writes: &Writes, media: &Media, from: Position) -> Result<(), Need> {
-        let (has_ring, run) = (self.has_ring(), &mut self.run);
+    fn search(&mut self, writes: &Writes, wanted: Wanted, from: Position) -> Result<(), Need> {
+        let (media, has_ring, run) = (wanted.media, self.has_ring(), &mut self.run);
+        let earlier = run.span.filter(|_| run.found_first < Some(wanted.sequence));
         if from <= run.floor.max(run.segments_floor)
             || from >= run.searched_from.unwrap_or(run.version)
         {
@@ -263,7 +264,7 @@ impl Fold {
         }
         // A front stores segments side by side, but not one before a version and an earlier one after that.
         let versions = writes.of(&self.playlist);
-        let before_own = run.span.and_then(|it| versions.between(from, it.0).next_back());
+        let before_own = earlier.and_then(|it| versions.between(from, it.0).next_back());
         let mut unread = versions.between(from.max(run.previous), run.version);
         let foreign = unread.rfind(|it| run.disowns(it));
         // After a run that it knows, that may be one of its last versions, which a front has let these files pass.
@@ -271,7 +272,7 @@ impl Fold {
         let foreign = foreign.filter(|_| run.previous == 0);
         let ends = before_own.into_iter().chain(foreign).map(|it| it.position);
         run.segments_floor = ends.fold(run.segments_floor, Position::max);
-        match (writes.oldest.filter(|&it| it > from), run.span) {
+        match (writes.oldest.filter(|&it| it > from), earlier) {
             (Some(oldest), Some(span)) => {
                 run.segments_floor = run.segments_floor.max(oldest.min(span.0) - 1);
             }

@@ -1,12 +1,13 @@
 //! The latest lines of a directory, by their keys. What is older takes a HEAD, or a read of the log.
 
 use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use shardwright_client::{Client, LogLine, LogScope, Position};
+use shardwright_client::{Client, LogLine, LogOp, LogScope, Position};
 use shardwright_playlist::place::{Directory, directory_of};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::writes::{History, Put, Write, Writes};
 use crate::LogPage;
@@ -16,6 +17,8 @@ const MOST_BYTES: usize = 48 << 20;
 /// What a write takes, beside its key.
 const WRITE_BYTES: usize = 320;
 const MOST_WRITES_OF_A_KEY: usize = 128;
+/// A read of the log is kept for the directory's other playlists, unless it has more lines.
+const MOST_RECALLED: usize = 50_000;
 
 /// What each key of a directory holds, and what it has lately held.
 pub struct Ledger {
@@ -24,6 +27,8 @@ pub struct Ledger {
     lines: Mutex<Lines>,
     /// The position of the last line.
     heard: watch::Sender<Position>,
+    /// The directories whose log is being read.
+    turns: Mutex<HashMap<String, Weak<Semaphore>>>,
 }
 
 struct Lines {
@@ -49,9 +54,22 @@ impl Lines {
         self.keys.get(key).map_or_else(|| History::new(self.horizon), |it| it.0.clone())
     }
 
+    /// Adds what came before a key's history, from one that is complete up to a position.
+    fn extend(&mut self, key: &str, earlier: History, until: Position) {
+        let count = earlier.writes.len();
+        if (1..=MOST_WRITES_OF_A_KEY / 2).contains(&count) {
+            self.bytes += (count - 1) * (WRITE_BYTES + key.len());
+            let (known, _) = self.entry(key);
+            if (earlier.after..=until).contains(&known.after) {
+                earlier.writes.into_iter().for_each(|it| known.add(it));
+                known.after = earlier.after;
+            }
+        }
+    }
+
     fn make_room(&mut self, heard: Position) {
         while self.bytes > MOST_BYTES {
-            let horizon = self.horizon + (heard - self.horizon).div_ceil(2);
+            let horizon = self.horizon + heard.saturating_sub(self.horizon).div_ceil(2);
             let mut bytes = 0;
             self.keys.retain(|key, (history, readers)| {
                 if *readers == 0 {
@@ -75,6 +93,7 @@ impl Ledger {
             directory,
             lines: lines.into(),
             heard: watch::Sender::new(after),
+            turns: Mutex::default(),
         }
     }
 
@@ -151,6 +170,7 @@ impl Ledger {
                 lines.entry(key).0.add(write.clone());
             }
             history = lines.history(key);
+            lines.make_room(self.position());
         }
         history.add(write);
         Ok(history)
@@ -166,6 +186,19 @@ impl Ledger {
 
     pub(super) fn remove_reader(&self, key: &str) {
         self.lines.lock().entry(key).1 -= 1;
+    }
+
+    /// A directory's playlists take turns at reading its log, since one read may serve them all.
+    pub(super) async fn turn(&self, directory: &str) -> Result<OwnedSemaphorePermit> {
+        let turn = {
+            let mut turns = self.turns.lock();
+            turns.retain(|_, it| it.strong_count() > 0);
+            let known = turns.get(directory).and_then(Weak::upgrade);
+            let turn = known.unwrap_or_else(|| Arc::new(Semaphore::new(1)));
+            turns.insert(directory.into(), Arc::downgrade(&turn));
+            turn
+        };
+        Ok(turn.acquire_owned().await?)
     }
 
     /// Completes histories from a position on, as far as the log still can. Their keys begin with `base`.
@@ -187,43 +220,45 @@ impl Ledger {
             prefix: Some(prefix.clone()),
             ..LogScope::STORED
         };
-        let (mut first, mut next) = (from, from);
+        let (mut first, mut next, mut kept) = (from, from, Some(Vec::new()));
         while next <= until {
             let page = LogPage::read(&self.client, next, &scope).await;
-            match page.with_context(|| format!("reading the log of {bucket}/{prefix}"))? {
-                LogPage::Trimmed { oldest } => {
-                    (first, next, writes.oldest) = (oldest, oldest, Some(oldest));
-                }
-                LogPage::Lines { lines, is_at_end } => {
-                    for line in &lines {
-                        next = line.position + 1;
-                        let name = line.key.as_ref().and_then(|it| it.strip_prefix(base));
-                        if let Some(history) = name.and_then(|it| writes.by_name.get_mut(it))
-                            && let Some(write @ (Write::Put(_) | Write::Delete(_))) =
-                                Write::of(line)
-                            && line.position <= history.after
-                        {
-                            history.add(write);
-                        }
+            let (lines, is_at_end) =
+                match page.with_context(|| format!("reading the log of {bucket}/{prefix}"))? {
+                    LogPage::Lines { lines, is_at_end } => (lines, is_at_end),
+                    LogPage::Trimmed { oldest } => {
+                        (first, next, writes.oldest) = (oldest, oldest, Some(oldest));
+                        kept = Some(Vec::new());
+                        continue;
                     }
-                    if is_at_end {
-                        break;
-                    }
+                };
+            for line in lines {
+                next = line.position + 1;
+                kept.take_if(|it| it.len() >= MOST_RECALLED || line.op == LogOp::Recover);
+                let write = Write::of(&line).filter(|_| line.position <= until);
+                let Some((write, key)) = write.zip(line.key) else { continue };
+                if let Some(history) =
+                    key.strip_prefix(base).and_then(|it| writes.by_name.get_mut(it))
+                    && !matches!(write, Write::Other(_))
+                {
+                    history.add(write.clone());
                 }
+                kept.iter_mut().for_each(|it| it.push((key.clone(), write.clone())));
             }
+            if is_at_end {
+                break;
+            }
+        }
+        writes.by_name.values_mut().for_each(|it| it.after = it.after.min(first - 1));
+        let mut histories = HashMap::new();
+        for (key, write) in kept.into_iter().flatten().filter(|it| self.covers(&it.0)) {
+            histories.entry(key).or_insert(History::new(first - 1)).add(write);
         }
         let mut lines = self.lines.lock();
         lines.oldest = lines.oldest.max(writes.oldest);
-        for (name, history) in &mut writes.by_name {
-            history.after = history.after.min(first - 1);
-            let key = format!("{base}{name}");
-            if lines.lapses == lapses && history.writes.len() <= MOST_WRITES_OF_A_KEY / 2 {
-                let known = &mut lines.entry(&key).0;
-                if known.after <= until {
-                    history.writes.iter().for_each(|it| known.add(it.clone()));
-                    known.after = known.after.min(history.after);
-                }
-            }
+        if lines.lapses == lapses {
+            histories.into_iter().for_each(|(key, history)| lines.extend(&key, history, until));
+            lines.make_room(self.position());
         }
         Ok(())
     }

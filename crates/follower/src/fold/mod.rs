@@ -16,6 +16,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use shardwright_client::Position;
 use shardwright_playlist::media::{File, Media};
+use shardwright_playlist::place::directory_of;
 
 pub use self::files::Meant;
 use self::files::{Need, Wanted, names_in};
@@ -100,12 +101,17 @@ impl Reader {
         let wanted = Wanted { media, sequence, segment, piece };
         let mut writes = self.look(&piece.file.name).await?;
         self.gather(&mut writes, wanted.witnesses());
+        if let Ok(meant) = self.fold.lock().meant(&writes, wanted) {
+            return Ok(meant);
+        }
+        let _turn = self.ledger.turn(directory_of(&self.playlist)).await?;
+        let mut writes = self.look(&piece.file.name).await?;
+        self.gather(&mut writes, wanted.witnesses().chain(names_in(media)));
         loop {
             let Need(from) = match self.fold.lock().meant(&writes, wanted) {
                 Ok(meant) => return Ok(meant),
                 Err(need) => need,
             };
-            self.gather(&mut writes, names_in(media));
             self.ledger.recall(&mut writes, &self.base, from).await?;
         }
     }

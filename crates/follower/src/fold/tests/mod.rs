@@ -191,3 +191,27 @@ fn a_follower_that_lags_and_restarts_finds_every_segment_of_a_sound_encoder() {
 fn a_follower_that_lags_and_restarts_takes_no_file_of_another_run() {
     follow_all(true, Habits { reads: 0.3, restarts: 0.05 });
 }
+
+#[test]
+fn a_segment_is_found_although_the_next_was_asked_for_first() {
+    let style = Style {
+        names: Names::Fresh,
+        is_dated: true,
+        has_init: false,
+        window: 3,
+        is_faulty: false,
+        loses: false,
+    };
+    let log = encoder::write(&style, &mut SmallRng::seed_from_u64(0));
+    let is_full =
+        |it: &Line| it.version.as_ref().is_some_and(|it| it.1.matches("INF").count() == 3);
+    let end = log.iter().position(is_full).unwrap() + 1;
+    let (view, position) = (View { log: &log[..end], oldest: 1 }, end as Position);
+    let text = &log[end - 1].version.as_ref().unwrap().1;
+    let media = Media::parse(text, &|it| Ok(it.into())).unwrap();
+    let mut fold = Fold::new(PLAYLIST, position);
+    fold.apply(&view.writes(position), position, text.as_bytes(), &media);
+    for sequence in (media.first..media.end()).rev() {
+        assert!(view.meant(&mut fold, position, &media, sequence).stored().is_some());
+    }
+}
