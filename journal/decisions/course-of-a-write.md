@@ -30,13 +30,13 @@ Our first simulation did not repeat its runs: Tokio's `watch` wakes its waiters 
 
 ## What the simulation catches
 
-A seed has 60 writes to five keys, a spool of 1 MiB, and up to nine faults. It takes 7 ms. 10,000 seeds pass, after one [find](../bugs/data-loss/left-upload-waits-for-a-dead-attempt.md).
+A seed has 60 writes to six keys, a spool of 1 MiB, and up to nine faults. It takes 7 ms. 10,000 seeds pass, after one [find](../bugs/data-loss/left-upload-waits-for-a-dead-attempt.md).
 
 | planted flaw | first seed that shows it | symptom |
 |---|---|---|
-| An upload that was not kept frees its key in doubt | 15 | A write undoes a later one. |
+| An upload that was not kept frees its key in doubt | 11 | A write undoes a later one. |
 | A hang-up is missed while the write waits for room | 1 | A write is sent after its client has gone. |
-| The reserve is taken before the turn | 38 | A write that fits the spool is lost. |
+| The reserve is taken before the turn | 50 | A write that fits the spool is lost. |
 | A stop does not wait for writes that are not sent yet | 0 | Writes are left behind. |
 
 The last stands for a bug that was in the loop that accepts connections. That loop, pipelining and TLS are outside the simulation, and only tests with real sockets cover them.

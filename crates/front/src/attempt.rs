@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use http::header::{CONTENT_LENGTH, EXPECT};
 use http::request::Parts;
@@ -19,17 +18,15 @@ use shardwright_steering::Trip;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::course::Repeat;
+use crate::facts::Repeat;
 use crate::outside::{Forwarded, on_continue};
-use crate::reply::{Reply, Teller};
+use crate::reply::{Pieces, Reply, Teller};
 use crate::servers::Server;
 use crate::tape::{Player, Tape};
 use crate::{credentials, http1};
 
 /// A body is sent after this long, even if its server has not asked for it.
 const CONTINUE_WAIT: Duration = Duration::from_secs(1);
-
-pub type Pieces = BoxStream<'static, std::io::Result<Bytes>>;
 
 /// The body of a server's answer.
 pub enum Body {

@@ -14,11 +14,12 @@ use shardwright_client::{Error, Ticket, routing};
 use tokio::time::timeout;
 
 use crate::attempt::{Attempt, End, Message};
-use crate::course::{Action, Cargo, Client, Course, Event, Facts, Price, Reason, Repeat, Settled};
+use crate::course::{Action, Cargo, Course, Event, Price, Reason, Settled};
+use crate::facts::{Client, Facts, Health, Repeat};
 use crate::ids::Slot;
 use crate::jobs::{Terms, is_slow_down};
 use crate::presence::Signer;
-use crate::servers::{Health, Server, Servers};
+use crate::servers::{Server, Servers};
 use crate::tape::Tape;
 use crate::writer::Write;
 
@@ -239,7 +240,7 @@ impl<'a> Delivery<'a> {
             return false;
         };
         if self.id.is_none() {
-            self.id = self.write.and_then(|write| write.new_id());
+            self.id = self.write.and_then(|write| write.new_id(*repeat));
         }
         let message = Message {
             head,

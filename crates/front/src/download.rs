@@ -15,11 +15,12 @@ use http::request::Parts;
 use http::{HeaderValue, Method, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::attempt::{Body, Pieces, Source};
-use crate::course::{Repeat, SILENT_SERVER, TICK};
+use crate::attempt::{Body, Source};
+use crate::course::{SILENT_SERVER, TICK};
 use crate::credentials;
 use crate::delivery::Delivery;
-use crate::reply::Reply;
+use crate::facts::Repeat;
+use crate::reply::{Pieces, Reply};
 use crate::servers::Servers;
 use crate::tape::Recorder;
 

@@ -16,6 +16,7 @@ use shardwright_api::ONCE_HEADER;
 use shardwright_s3::proxying::WRITE_ID_HEADER;
 
 use crate::credentials;
+use crate::facts::Repeat;
 
 pub struct Ids {
     name: String,
@@ -29,13 +30,15 @@ pub struct Ids {
 pub enum Sender {
     Token([u8; 32]),
     Key([u8; 32]),
+    /// Its writes are sent once. To the servers, their ids are a client's own.
+    Once([u8; 32]),
 }
 
 #[derive(Default)]
 struct State {
     /// The latest time in an id that the servers have accepted. Later ids do not go back when the clock does.
-    /// Signed writes have their own, since only a token's may be dated far ahead.
-    tokens_ms: u64,
+    /// Signed puts and deletes have their own, since all others may be dated far ahead.
+    others_ms: u64,
     signers_ms: u64,
     count: u64,
     /// Of the senders that have open writes.
@@ -82,8 +85,9 @@ pub fn has_own_id(head: &Parts) -> bool {
 }
 
 impl Sender {
-    pub fn of(head: &Parts, credential: &[u8; 32]) -> Sender {
+    pub fn of(head: &Parts, credential: &[u8; 32], repeat: Repeat) -> Sender {
         match credentials::has_token(head) {
+            _ if repeat == Repeat::Once => Sender::Once(*credential),
             true => Sender::Token(*credential),
             false => Sender::Key(*credential),
         }
@@ -92,7 +96,7 @@ impl Sender {
 
 impl State {
     fn accepted_ms(&mut self, sender: Sender) -> &mut u64 {
-        if let Sender::Token(_) = sender { &mut self.tokens_ms } else { &mut self.signers_ms }
+        if let Sender::Key(_) = sender { &mut self.signers_ms } else { &mut self.others_ms }
     }
 }
 

@@ -7,7 +7,7 @@ use shardwright_api::{Ask, Refusal, STEERING_HEADER};
 use shardwright_s3::proxying::asks_to_wait;
 use shardwright_steering::{Errand, Job, Kind, Outcome, Steering};
 
-use crate::course::Repeat;
+use crate::facts::Repeat;
 use crate::outside::rng;
 use crate::presence::Signer;
 use crate::reply::Reply;

@@ -18,6 +18,7 @@ mod course;
 mod credentials;
 mod delivery;
 mod download;
+mod facts;
 mod flaws;
 mod gateway;
 mod http1;

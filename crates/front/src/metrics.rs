@@ -11,8 +11,9 @@ use prometheus::{
 };
 use shardwright_s3::proxying::REQUEST_BUCKETS_S;
 
+use crate::facts::Health;
 use crate::reply::Reply;
-use crate::servers::{Health, Servers};
+use crate::servers::Servers;
 use crate::spool::Spool;
 
 const VALID: &str = "our metrics' names, labels and buckets are valid";

@@ -10,7 +10,8 @@
 //!
 //! A segment waits only for earlier segments, and a playlist only for segments and earlier playlists,
 //! so there is no cycle. No wait has a deadline: an earlier write whose client has fallen silent is cut,
-//! and so never takes effect. That is soon if a whole write of its key is stored in its stead.
+//! and so never takes effect. That is soon if a whole write of its key is stored in its stead. Such a write passes it only
+//! when it waits for nothing else.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 use shardwright_s3::proxying::{Arrivals, ObjectWrite, Scope, Turn, is_playlist, whole_files};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::course::Fate;
+use crate::facts::Fate;
 use crate::flaws::Flaw;
 use crate::mpd;
 use crate::presence::Signer;
@@ -53,6 +54,7 @@ struct Entry {
     /// If a write [cannot be checked](crate::credentials::is_checkable), it may be a stranger's. It then
     /// holds up only the writes of its key, and only once it is whole.
     is_checkable: bool,
+    holds_key: bool,
     signer: Option<Signer>,
 }
 
@@ -88,7 +90,8 @@ pub struct Place {
     on_connection: Vec<Tape>,
     /// The idle writes of its key that it has passed.
     passed: Mutex<Vec<Tape>>,
-    fate: Fate,
+    may_pass: bool,
+    is_stored: bool,
 }
 
 impl Order {
@@ -116,6 +119,7 @@ impl Order {
             is_in_backlog: false,
             is_delete: write.is_delete,
             is_checkable,
+            holds_key: is_checkable,
             signer,
         };
         self.writes.lock().insert(name.clone(), entry);
@@ -128,13 +132,21 @@ impl Order {
             is_checkable,
             on_connection,
             passed: Mutex::default(),
-            fate: Fate::Unknowable,
+            may_pass: !write.names_version,
+            is_stored: false,
+        }
+    }
+
+    pub async fn await_earlier_in(&self, scope: &Scope, turn: Turn, own: Option<&Place>) {
+        self.arrivals.read_before(turn.before).await;
+        for tape in self.earlier_in(scope, turn, own) {
+            tape.settled().await;
         }
     }
 
     /// The writes that one which is not spooled must follow. A signed one whose client still waits is concurrent
     /// with it. Where it may touch any key of a bucket, it follows only whole ones.
-    pub fn earlier_in(&self, scope: &Scope, turn: Turn, own: Option<&Place>) -> Vec<Tape> {
+    fn earlier_in(&self, scope: &Scope, turn: Turn, own: Option<&Place>) -> Vec<Tape> {
         let before = own.map_or(turn.before << COUNT_SHIFT, |it| it.name.2);
         let writes = self.writes.lock();
         let of = |sender: [u8; 32], path: &str| {
@@ -147,7 +159,7 @@ impl Order {
                 .into_iter()
                 .flatten()
                 .flat_map(|path| of(write.sender, path).take_while(move |(it, _)| it.1 == *path))
-                .filter(|(_, it)| it.is_checkable || it.tape.is_whole())
+                .filter(|(_, it)| it.holds_key || it.tape.is_whole())
                 .filter(|(_, it)| it.signer.as_ref().is_none_or(Signer::has_left))
                 .collect(),
             Scope::Bucket { sender: Some(sender), prefix, .. } => of(*sender, prefix)
@@ -183,7 +195,7 @@ impl Order {
 impl Place {
     /// Frees its key.
     pub fn settle(mut self, fate: Fate) {
-        self.fate = fate;
+        self.is_stored = fate == Fate::Stored;
     }
 
     pub fn sender(&self) -> &[u8; 32] {
@@ -243,15 +255,14 @@ impl Place {
             tokio::select! {
                 biased;
                 () = tape.settled() => {}
-                () = Box::pin(self.pass_idle_ones()) => {}
+                () = Box::pin(self.pass_idle_ones()), if self.may_pass => return,
             }
         }
         if !is_playlist(self.path()) || !self.is_checkable {
             return;
         }
         // They are noted before the playlist has ended, when the next segment may have begun.
-        let (certain, arriving): (Vec<_>, Vec<_>) =
-            self.neighbours().into_iter().partition(|it| it.was_whole || is_playlist(&it.file));
+        let (certain, arriving) = self.neighbours();
         for neighbour in certain {
             neighbour.tape.settled().await;
         }
@@ -278,25 +289,46 @@ impl Place {
         oldest.is_some_and(|tape| tape.awaits_client())
     }
 
-    /// The latest write to this key that has a lower count and has not been passed, or else a batch that may undo it.
+    /// The latest write to this key that has a lower count, or else a batch that may undo it.
     fn earlier_write(&self) -> Option<Tape> {
-        let (writes, passed) = (self.order.writes.lock(), self.passed.lock());
-        let latest = self.earlier_versions(&writes).rfind(|it| !passed.contains(it));
+        let writes = self.order.writes.lock();
+        let latest = self.earlier_versions(&writes).next_back();
         latest.or_else(|| batches_in_doubt(&writes, &self.name).next()).cloned()
     }
 
-    /// Waits until it is whole, and all the earlier writes of its key are idle. Their clients may be dead.
+    /// Waits until it is whole, and waits only for writes of its key that are idle. Their clients may be dead.
     async fn pass_idle_ones(&self) {
         self.tape.whole().await;
         loop {
             sleep(SILENCE_PERIOD).await;
-            let (writes, mut passed) = (self.order.writes.lock(), self.passed.lock());
-            let earlier = || self.earlier_versions(&writes).filter(|it| !passed.contains(it));
-            if earlier().all(|it| it.is_idle_for(SILENCE_PERIOD)) {
-                let more = Vec::from_iter(earlier().filter(|it| it.let_pass()).cloned());
-                return passed.extend(more);
+            if is_playlist(self.path()) {
+                let (certain, arriving) = self.neighbours();
+                if !certain.is_empty() || !named_in(&self.tape.text().await, arriving).is_empty() {
+                    continue;
+                }
             }
+            let (writes, mut passed) = (self.order.writes.lock(), self.passed.lock());
+            let pass = |it: &Tape| {
+                let is_passed = it.let_pass(SILENCE_PERIOD);
+                is_passed.then(|| passed.push(it.clone())).is_some()
+            };
+            if batches_in_doubt(&writes, &self.name).next().is_none()
+                && self.earlier_versions(&writes).all(pass)
+            {
+                return;
+            }
+            passed.drain(..).for_each(|tape| tape.note_passed(false));
         }
+    }
+
+    /// Waits for the writes that one which is not spooled must follow.
+    pub async fn await_earlier_in(&self, scope: &Scope) {
+        self.order.await_earlier_in(scope, self.turn, Some(self)).await
+    }
+
+    /// Has the later writes of its key wait for it, although it is not whole.
+    pub fn hold_key(&self) {
+        self.order.writes.lock().entry(self.name.clone()).and_modify(|it| it.holds_key = true);
     }
 
     fn earlier_versions<'a>(
@@ -305,11 +337,11 @@ impl Place {
     ) -> impl DoubleEndedIterator<Item = &'a Tape> {
         let name = |count| (self.name.0, self.name.1.clone(), count);
         let earlier = writes.range(name(0)..name(self.name.2)).map(|(_, entry)| entry);
-        earlier.filter(|it| it.is_checkable || it.tape.is_whole()).map(|it| &it.tape)
+        earlier.filter(|it| it.holds_key || it.tape.is_whole()).map(|it| &it.tape)
     }
 
-    /// The puts of other keys, in or below this playlist's directory, that it may have to wait for.
-    fn neighbours(&self) -> Vec<Neighbour> {
+    /// The puts of other keys, in or below this playlist's directory, that it must wait for, and those that it may name.
+    fn neighbours(&self) -> (Vec<Neighbour>, Vec<Neighbour>) {
         let (sender, path, own_count) = &self.name;
         let directory = self.directory();
         let writes = self.order.writes.lock();
@@ -327,14 +359,13 @@ impl Place {
                 was_whole: tape.is_whole() && *entered_at <= self.entered_at + TOGETHER,
                 tape: tape.clone(),
             })
-            .collect()
+            .partition(|it| it.was_whole || is_playlist(&it.file))
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let may_be_stored = matches!(self.fate, Fate::Stored | Fate::Unknowable);
-        self.passed.get_mut().iter().for_each(|tape| tape.note_passed(may_be_stored));
+        self.passed.get_mut().iter().for_each(|tape| tape.note_passed(self.is_stored));
         self.order.writes.lock().remove(&self.name);
         self.tape.settle();
     }
@@ -398,7 +429,8 @@ mod tests {
             let mut recorder = Recorder::new(None);
             recorder.push("#EXTM3U\n".into(), true);
             recorder.tape().prove();
-            let write = ObjectWrite { sender: [0; 32], path, is_delete: false };
+            let write =
+                ObjectWrite { sender: [0; 32], path, is_delete: false, names_version: false };
             let turn = Turn { number, before: number };
             order.enter(write, true, None, recorder.tape(), turn, &mut Predecessors::default())
         };

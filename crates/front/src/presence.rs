@@ -13,7 +13,7 @@ use shardwright_s3::proxying::GRACE;
 use tokio::time::Instant;
 
 use crate::outside::Peer;
-use crate::{course, credentials};
+use crate::{credentials, facts};
 
 /// A connection's client. It has left once this is dropped.
 pub struct Presence(Arc<Client>);
@@ -45,11 +45,11 @@ impl Signer {
         self.client.left_at().is_some()
     }
 
-    pub fn client(&self) -> course::Client {
+    pub fn client(&self) -> facts::Client {
         match self.client.left_at() {
-            None => course::Client::Waits,
-            Some(at) if at.elapsed() <= GRACE => course::Client::JustLeft,
-            Some(_) => course::Client::LongGone,
+            None => facts::Client::Waits,
+            Some(at) if at.elapsed() <= GRACE => facts::Client::JustLeft,
+            Some(_) => facts::Client::LongGone,
         }
     }
 

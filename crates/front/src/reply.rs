@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use parking_lot::Mutex;
@@ -10,7 +11,7 @@ use quick_xml::escape::escape;
 use shardwright_api::{REFERRAL_HEADER, Referral, Refusal, SETTLED_HEADER, STEERING_HEADER};
 use tokio::sync::oneshot;
 
-use crate::attempt::Pieces;
+pub type Pieces = BoxStream<'static, std::io::Result<Bytes>>;
 
 /// The way to the client of a write that goes on without it. The first answer counts.
 #[derive(Clone)]

@@ -15,7 +15,7 @@ use shardwright_client::{Config, Error, RepeatBudget, routing};
 use shardwright_steering::{Errand, Gauge, Job, Kind, Steering, Trip, are_overloaded};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::course::Sighting;
+use crate::facts::{Health, Sighting};
 use crate::outside::Endpoint;
 use crate::uplink::Uplink;
 
@@ -33,15 +33,6 @@ const TRUSTED_FOR: Duration = Duration::from_millis(250);
 
 /// A server has recovered once it has been healthy for this long.
 const RECOVERY: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Health {
-    #[default]
-    Good,
-    /// It says that it cannot serve, as all do in an election.
-    Unready,
-    Silent,
-}
 
 pub struct Server {
     pub endpoint: Endpoint,

@@ -17,7 +17,7 @@ use futures::{Stream, stream};
 use shardwright_steering::Moment;
 use tokio::time::Instant;
 
-use crate::course::{Client, Facts};
+use crate::facts::{Client, Facts};
 use crate::reply::Reply;
 use crate::spool::{JAM, Room, Standing};
 use crate::watched::Watched;
@@ -29,12 +29,6 @@ const PASSING_BYTES: usize = 256 << 10;
 
 #[derive(Clone)]
 pub struct Tape(Arc<Watched<State>>);
-
-impl PartialEq for Tape {
-    fn eq(&self, other: &Tape) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-}
 
 /// How many pieces an attempt has played. Its playing fails once this has been dropped, so an attempt
 /// that is given up before its end can never take effect.
@@ -332,27 +326,23 @@ impl Tape {
         state.end.is_none() && !state.is_held_back && state.free_since.elapsed() >= JAM
     }
 
-    /// Whether it is unfinished, and nothing has come or been held back for so long.
-    pub fn is_idle_for(&self, time: Duration) -> bool {
-        let state = self.0.lock();
+    /// Lets a later write of its key go first, if it is unfinished, and nothing has come or been held back for so long.
+    pub fn let_pass(&self, idle: Duration) -> bool {
+        let mut state = self.0.lock();
         let is_short = state.room.as_ref().is_some_and(|room| room.is_spool_full());
-        state.end.is_none() && !is_short && state.moved_at.elapsed() >= time
+        let is_idle = state.end.is_none() && !is_short && state.moved_at.elapsed() >= idle;
+        state.passers += usize::from(is_idle);
+        is_idle
     }
 
-    /// Lets a later write of its key go first, unless it has ended. Says whether it has.
-    pub fn let_pass(&self) -> bool {
-        self.0.change_if(|state| {
-            state.passers += usize::from(state.end.is_none());
-            state.end.is_none()
-        })
-    }
-
-    /// Notes that such a write is settled. If that `may_be_stored`, this one is cut.
-    pub fn note_passed(&self, may_be_stored: bool) {
+    /// Notes that such a write is settled. If that `is_stored`, this one is cut.
+    pub fn note_passed(&self, is_stored: bool) {
         self.0.change(|state| {
             state.passers -= 1;
-            state.end = if may_be_stored { Some(End::Overtaken) } else { state.end };
-            state.note_progress();
+            state.end = if is_stored { Some(End::Overtaken) } else { state.end };
+            if state.end.is_some() {
+                state.note_progress();
+            }
         });
     }
 

@@ -44,6 +44,8 @@ pub struct ObjectWrite {
     pub path: String,
     /// Whether it deletes its key, and does not put a value or a part.
     pub is_delete: bool,
+    /// Whether it is about one version, and so need not change the key's value.
+    pub names_version: bool,
 }
 
 /// What any other write may touch.
@@ -120,7 +122,8 @@ impl ObjectWrite {
             _ => path.to_owned(),
         };
         let is_delete = request.head.method == Method::DELETE;
-        Some(ObjectWrite { sender: sender_of(request)?, path, is_delete })
+        let names_version = request.query.has("versionId");
+        Some(ObjectWrite { sender: sender_of(request)?, path, is_delete, names_version })
     }
 }
 
@@ -148,9 +151,12 @@ impl Scope {
     pub fn write(&self) -> Option<ObjectWrite> {
         match self {
             Scope::Key { write, is_change: true, .. } => Some(write.clone()),
-            Scope::Bucket { sender, prefix, is_batch: true } => {
-                Some(ObjectWrite { sender: (*sender)?, path: prefix.clone(), is_delete: true })
-            }
+            Scope::Bucket { sender, prefix, is_batch: true } => Some(ObjectWrite {
+                sender: (*sender)?,
+                path: prefix.clone(),
+                is_delete: true,
+                names_version: false,
+            }),
             _ => None,
         }
     }

@@ -10,6 +10,8 @@
 
 Passing at once would be right for clients that await their answers. But ffmpeg ends an earlier write just after a later one, and each version of a key would then have to win a race.
 
+A tester found two faults in our first rule within minutes. A playlist passed an idle one and then waited for another playlist, which waited for the idle one: a ladder's playlists stood still for good. So a write now passes only when it waits for nothing else. And the delete of an old version cut an upload that it did not replace, so such a delete does not pass.
+
 **Cost.** In a bucket with versions, the idle write leaves none.
 
-**Test.** `a_whole_write_passes_an_idle_one_of_its_key_which_goes_on_only_if_that_is_refused`.
+**Test.** `tests/cluster/front/idle.rs`.

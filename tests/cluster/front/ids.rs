@@ -25,6 +25,8 @@ async fn signed_writes_are_stored_as_soon_as_a_fronts_clock_has_been_put_right()
     assert_eq!(put().await, 400);
     drop(origin.send(&origin.put("1.ts", b"frames")).await);
     origin.front.until("stored_writes", 1).await;
+    let copy = origin.signed("PUT", "2.ts", &[&format!("x-amz-copy-source: {BUCKET}/live/1.ts")]);
+    assert_eq!(copy.send().await.0, 200);
     // Nor does a playlist count as older because the clock has gone back.
     for seconds in [0, 60, 0, -3600] {
         clocks.set(9, seconds);

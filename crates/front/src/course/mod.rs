@@ -21,10 +21,11 @@ use shardwright_steering::{Errand, Moment, Outcome, Steering, Trip};
 
 pub use self::signals::*;
 use crate::attempt::{Body, End};
+use crate::facts::{Client, Facts, Fate, Health, Repeat, Sighting};
 use crate::flaws::Flaw;
 use crate::jobs::Terms;
 use crate::reply::Reply;
-use crate::servers::{Health, Offers};
+use crate::servers::Offers;
 
 /// How often a request that has no answer looks at its servers' health.
 pub const TICK: Duration = Duration::from_millis(100);

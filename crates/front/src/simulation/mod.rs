@@ -92,7 +92,7 @@ impl Write {
                  Signature=0\r\nx-amz-date: 20270101T000000Z\r\nx-amz-content-sha256: UNSIGNED-PAYLOAD"
             }
         };
-        let name = if self.key == 0 && self.bytes <= 40 * KIB { "m3u8" } else { "jpg" };
+        let name = if self.key < 2 && self.bytes <= 40 * KIB { "m3u8" } else { "jpg" };
         format!(
             "PUT /video/{}.{name} HTTP/1.1\r\nhost: h\r\n{NUMBER}: {number}\r\ncontent-length: {}\r\n\
              authorization: {credential}\r\n\r\n",

@@ -18,8 +18,8 @@ use shardwright_s3::proxying::{self, WRITE_ID_HEADER};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::attempt::Pieces;
 use crate::http1;
+use crate::reply::Pieces;
 
 /// The header that tells which of the clients' writes a request is.
 pub const NUMBER: &str = "x-number";

@@ -1,40 +1,37 @@
 //! What becomes of one request: it is answered here, spooled, or passed on.
 
+mod placed;
+
 use std::io;
-use std::panic::AssertUnwindSafe;
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{self, BoxFuture, OptionFuture};
+use futures::future::{self, BoxFuture};
 use http::header::WWW_AUTHENTICATE;
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use serde_json::json;
-use shardwright_loops::hosted;
 use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Scope, Steward, Turn, is_playlist};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::attempt::{Body, Pieces};
-use crate::course::{Fate, Repeat, TICK};
+use crate::attempt::Body;
 use crate::credentials;
 use crate::delivery::Delivery;
 use crate::download;
+use crate::facts::Repeat;
 use crate::http1;
 use crate::metrics::Metrics;
-use crate::order::{Order, Place, Predecessors, SILENCE_PERIOD};
-use crate::presence::Signer;
-use crate::reply::{Reply, Teller};
+use crate::order::{Order, Predecessors, SILENCE_PERIOD};
+use crate::reply::{Pieces, Reply};
 use crate::servers::Servers;
-use crate::shelf::{Shelf, Shelved};
-use crate::spool::{Spool, Standing};
-use crate::tape::{Recorder, Tape};
-use crate::watched::Watched;
-use crate::writer::{Write, Writer};
+use crate::shelf::Shelf;
+use crate::spool::Spool;
+use crate::tape::Recorder;
+use crate::writer::Writer;
 
 /// The most failed writes that are logged in a second. Anybody can send one.
 const WARNINGS_PER_S: u32 = 20;
@@ -100,7 +97,7 @@ impl Gateway {
             challenges: Challenges::default(),
             is_leaving: AtomicBool::new(false),
             stopped_at: OnceLock::new(),
-            writer: Writer::new(name, servers.clone()),
+            writer: Writer::new(name),
             servers,
             spool: Spool::new(spool_bytes),
             shelf: OnceLock::new(),
@@ -112,25 +109,6 @@ impl Gateway {
     /// The write that a request is, if it is to be spooled.
     pub fn write_in(&self, head: &Parts) -> Option<ObjectWrite> {
         ObjectWrite::of(head, &self.domains)
-    }
-
-    /// Keeps a write that is not spooled behind those that are, and could undo it. One that could itself undo later ones,
-    /// such as a copy, gets a place ahead of them.
-    async fn await_earlier_writes(
-        &self,
-        (head, tape): (&Parts, &Tape),
-        turn: Turn,
-        last: &mut Predecessors,
-    ) -> Option<Place> {
-        let scope = Scope::of(head, &self.domains)?;
-        let signer = head.extensions.get().filter(|_| matches!(scope, Scope::Bucket { .. }));
-        let enter = |write| self.order.enter(write, false, signer.cloned(), tape, turn, last);
-        let place = scope.write().map(enter);
-        self.order.arrivals.read_before(turn.before).await;
-        for tape in self.order.earlier_in(&scope, turn, place.as_ref()) {
-            tape.settled().await;
-        }
-        place
     }
 
     /// Counts and logs a write that is refused here.
@@ -190,111 +168,7 @@ impl Gateway {
         let signer = head.extensions.get().cloned();
         let place = self.order.enter(write, is_checkable, signer, &tape, turn, predecessors);
         self.writer.recognise(&tape, &place);
-        (recorder, self.carry_out((head, tape, place), Repeat::UntilJudged, refusal))
-    }
-
-    /// Begins a write that has a place, and keeps that until it is settled.
-    fn carry_out(
-        self: &Arc<Self>,
-        (head, tape, place): (Parts, Tape, Place),
-        repeat: Repeat,
-        refusal: impl Future<Output = Option<Reply>> + Send + 'static,
-    ) -> Awaited {
-        let (gateway, began, (teller, told)) = (self.clone(), Instant::now(), Teller::new());
-        let storing = async move {
-            let (writer, head, tape, teller) = (&gateway.writer, &head, &tape, &teller);
-            let write =
-                Write { writer, head, tape, place: &place, teller, id: &Watched::new(None) };
-            let mut file = head.extensions.get::<Shelved>().cloned();
-            let written = async {
-                if let Some(refusal) = refusal.await {
-                    place.await_connection().await;
-                    return (Fate::Refused, refusal);
-                } else if repeat != Repeat::UntilJudged {
-                    return Box::pin(gateway.run_once(&write)).await;
-                }
-                let stored = async {
-                    place.await_backlog().await;
-                    write.run(repeat, place.await_turn()).await
-                };
-                tokio::select! {
-                    biased;
-                    settled = Box::pin(stored) => settled,
-                    never = gateway.shelve(&write, &mut file) => never,
-                }
-            };
-            // No attempt can have played a tape to its end that is cut.
-            let (fate, reply) = tokio::select! {
-                biased;
-                settled = written => settled,
-                reply = tape.cut() => (Fate::Refused, reply),
-            };
-            if let Some(Err(error)) = OptionFuture::from(file.map(Shelved::remove)).await {
-                tracing::error!(%error, "a settled write's file stays, and the next front will send it again");
-            }
-            if repeat == Repeat::UntilJudged || !reply.status.is_success() {
-                gateway.count(place.path(), &reply);
-            }
-            gateway.metrics.count(&head.method, reply.status, began.elapsed());
-            place.settle(fate);
-            teller.tell(reply.map(download::whole));
-        };
-        // The loops' threads must outlast a panic, which drops the teller.
-        tokio::spawn(hosted(AssertUnwindSafe(storing).catch_unwind().map(drop)));
-        let panicked = |_| Reply::unavailable("the front has failed").map(download::whole);
-        told.map(move |reply| reply.unwrap_or_else(panicked)).boxed()
-    }
-
-    /// From now on, encoders' writes that have to wait are kept in this directory too. Those that it has are begun.
-    pub fn open_shelf(self: &Arc<Self>, directory: &Path) -> io::Result<()> {
-        let (shelf, found) = Shelf::open(directory)?;
-        self.shelf.get_or_init(|| shelf);
-        tracing::info!(directory = %directory.display(), found_writes = found.len(), "keeping the spool in files too");
-        for (number, (head, body)) in found.into_iter().enumerate() {
-            let Some(write) = self.write_in(&head) else { continue };
-            let (mut last, turn) = Predecessors::of_found(number);
-            let (mut recorder, _) = self.spool(head, write, turn, async { None }, &mut last);
-            recorder.charge(WRITE_BYTES);
-            recorder.push(body, true);
-            tokio::spawn(async move { recorder.await_room().await });
-        }
-        Ok(())
-    }
-
-    /// Keeps an encoder's write in a file, unless it is stored promptly. This never ends.
-    async fn shelve<T>(&self, write: &Write<'_>, file: &mut Option<Shelved>) -> T {
-        let Write { head, tape, place, id, .. } = *write;
-        if let Some(shelf) = self.shelf.get().filter(|_| head.extensions.get::<Signer>().is_none())
-        {
-            tape.whole().await;
-            if file.is_none() && !self.servers.are_all_unhealthy() {
-                sleep(TICK).await;
-            }
-            if let Err(error) = Box::pin(shelf.keep((head, tape, place.count()), id, file)).await
-                && self.may_warn()
-            {
-                tracing::warn!(%error, "a write that has to wait is only in memory");
-            }
-        }
-        future::pending().await
-    }
-
-    /// A call-off may have to outlast an outage. The client need not wait for it, if the spool has room for the write.
-    async fn run_once(&self, write: &Write<'_>) -> (Fate, Reply) {
-        let dismiss = async {
-            write.tape.doubted().await;
-            let room = self.spool.room(false);
-            room.grow_to(WRITE_BYTES + write.tape.held_bytes(), Standing::Unproven).await;
-            write
-                .teller
-                .tell(Reply::unavailable("no server has completed it").map(download::whole));
-            future::pending().await
-        };
-        tokio::select! {
-            biased;
-            settled = write.run(Repeat::Once, async {}) => settled,
-            never = dismiss => never,
-        }
+        (recorder, self.carry_out((head, tape, place), None, refusal))
     }
 
     /// Waits for as long as a client may be silent. An encoder that is held back on one connection falls
@@ -358,17 +232,24 @@ impl Gateway {
     ) -> (Recorder, Awaited) {
         let mut recorder = Recorder::new(None);
         let tape = recorder.tape().clone();
-        if !head.method.is_safe() {
-            // Later writes must wait for it from now on.
-            if !http1::has_body(&head.headers) {
-                recorder.push(Bytes::new(), true);
-            }
-            if let Some(place) = self.await_earlier_writes((&head, &tape), turn, last).await {
+        if let Some(scope) = Scope::of(&head, &self.domains) {
+            // One that could undo later writes, such as a copy, gets a place ahead of them.
+            if let Some(write) = scope.write() {
+                if !http1::has_body(&head.headers) {
+                    recorder.push(Bytes::new(), true);
+                }
+                let signer =
+                    head.extensions.get().filter(|_| matches!(scope, Scope::Bucket { .. }));
+                let place = self.order.enter(write, false, signer.cloned(), &tape, turn, last);
+                if credentials::has_token(&head) {
+                    place.hold_key();
+                }
                 return (
                     recorder,
-                    self.carry_out((head, tape, place), Repeat::Once, async { None }),
+                    self.carry_out((head, tape, place), Some(scope), async { None }),
                 );
             }
+            self.order.await_earlier_in(&scope, turn, None).await;
         }
         let servers = self.servers.clone();
         let repeat = if head.method.is_safe() { Repeat::Freely } else { Repeat::IfUnsent };
