@@ -123,6 +123,9 @@ In this order, they explain why the system is as it is.
 - [Dates have two bounds, and clients see the earlier](decisions/dates-with-bounds.md)
 - [A line at a front](decisions/line-at-a-front.md)
 - [Ordering ffmpeg's writes by the opening of their connections](decisions/order-of-opening.md)
+- [One state machine for a request at a front](decisions/course-of-a-write.md)
+- [One fold over the log's lines, for `join` and `record`](decisions/fold.md)
+- [One rule for admission](decisions/permits.md)
 
 ### Operations
 
@@ -353,6 +356,7 @@ the [known issues](../docs/known-issues.md).
 - [A copy that a front has given up undoes a later write](bugs/data-loss/copy-in-doubt-undoes-a-later-write.md)
 - [A large upload behind a slow one of its key is given up](bugs/data-loss/large-upload-tires-behind-a-slow-one.md)
 - [A recovery destroyed the backlog of a voter that it did not go on from](bugs/data-loss/recovery-drops-a-backlog.md)
+- [An upload that has left the spool waits for an attempt that has ended](bugs/data-loss/left-upload-waits-for-a-dead-attempt.md)
 
 ### Backups and disaster recovery
 
@@ -698,6 +702,7 @@ the [known issues](../docs/known-issues.md).
 - [After a restore, `sequencer` went back](bugs/wrong-answers/sequencer-goes-back-after-a-restore.md)
 - [A slow clock that was heard first dated writes early](bugs/wrong-answers/slow-clock-heard-first.md)
 - [A starting server took the lowest level for the cluster's](bugs/wrong-answers/starting-server-guesses-the-level.md)
+- [`notify --from-listing` announces no delete that was trimmed](bugs/wrong-answers/listing-announces-no-delete.md)
 
 ### Security, and clients that harm others
 
@@ -940,6 +945,12 @@ the [known issues](../docs/known-issues.md).
 - [A rush on values without hash trees can change the leader](bugs/availability/whole-extents-move-the-lead.md)
 - [At a front, an upload that was still arriving held up copies from its key](bugs/availability/open-upload-holds-copies-up.md)
 - [A server from a plain `cargo build` aborted](bugs/availability/debug-build-aborts-on-an-empty-read.md)
+- [Cached values, listings and single deletes escaped admission](bugs/availability/answers-had-no-permits.md)
+- [A front gives a download up after one failed try to resume it](bugs/availability/download-is-resumed-only-once.md)
+- [At a front, an idle upload holds its key for a minute](bugs/availability/idle-put-holds-its-key.md)
+- [One refused event held up other keys' events](bugs/availability/refused-event-holds-up-others.md)
+- [The slowest links were never measured, and so not paced](bugs/availability/slowest-links-were-not-measured.md)
+- [A crowd's own queue passed for a slow disk, and every write was too late](bugs/availability/standing-queue-passes-for-a-slow-disk.md)
 
 ### Live video
 
@@ -1007,6 +1018,9 @@ the [known issues](../docs/known-issues.md).
 - [`record` swamped itself at each start](bugs/live-video/record-swamps-itself.md)
 - [An allowed rule deleted a running channel's multivariant playlist](bugs/live-video/rule-deletes-a-running-master.md)
 - [A slow track held up joined DASH, and its takeover](bugs/live-video/slow-track-holds-up-join.md)
+- [Subtitles from a file put joined periods far ahead of the clock](bugs/live-video/early-subtitles-delay-a-period.md)
+- [Two fronts with one host name refuse each other's playlists](bugs/live-video/fronts-share-a-name.md)
+- [`join` published an earlier run's segment in place of one whose upload had failed](bugs/live-video/join-publishes-an-earlier-run.md)
 
 ### Tests that failed by chance
 
@@ -1060,3 +1074,4 @@ the [known issues](../docs/known-issues.md).
 - [A search of fresh seeds, with level 13](runs/seeds-of-level-13.md)
 - [Trying to break the last changes of level 13](runs/breaking-the-last-changes.md)
 - [Searching for bugs, before and after the first fixes of level 14](runs/searching-level-14.md)
+- [Documents that disagreed](runs/documents-that-disagreed.md)
