@@ -70,6 +70,7 @@ In this order, they explain why the system is as it is.
 - [What bounds each kind of request](decisions/bounded-requests.md)
 - [Refusing requests when cut off](decisions/isolation.md)
 - [Work that escaped admission](decisions/escaped-work.md)
+- [One rule for admission](decisions/permits.md)
 
 ### Disk space and repair
 
@@ -125,7 +126,6 @@ In this order, they explain why the system is as it is.
 - [Ordering ffmpeg's writes by the opening of their connections](decisions/order-of-opening.md)
 - [One state machine for a request at a front](decisions/course-of-a-write.md)
 - [One fold over the log's lines, for `join` and `record`](decisions/fold.md)
-- [One rule for admission](decisions/permits.md)
 
 ### Operations
 
@@ -357,6 +357,7 @@ the [known issues](../docs/known-issues.md).
 - [A large upload behind a slow one of its key is given up](bugs/data-loss/large-upload-tires-behind-a-slow-one.md)
 - [A recovery destroyed the backlog of a voter that it did not go on from](bugs/data-loss/recovery-drops-a-backlog.md)
 - [An upload that has left the spool waits for an attempt that has ended](bugs/data-loss/left-upload-waits-for-a-dead-attempt.md)
+- [An old copy passes for a drive whose number has no record](bugs/data-loss/old-copy-of-an-unrecorded-drive.md)
 
 ### Backups and disaster recovery
 
@@ -560,6 +561,10 @@ the [known issues](../docs/known-issues.md).
 - [A restore in stages leaves out the head's first tokens](bugs/backups/staged-restore-loses-tokens.md)
 - [After `restore --only`, restoring the rest brought back nothing](bugs/backups/staged-restore-restores-nothing.md)
 - [A restore took another restore's work for a client's, and lost values with exit status 0](bugs/backups/restores-writes-pass-for-a-clients.md)
+- [A restore's memory grows with the versions of one key](bugs/backups/a-keys-versions-fill-memory.md)
+- [Values that no client had replaced stayed out of a restore, with exit status 0](bugs/backups/left-out-values-pass-for-replaced.md)
+- [A restore read the backup once for each version of a key](bugs/backups/restore-reads-the-backup-again.md)
+- [An unfinished restore of one bucket stopped the backups of all](bugs/backups/unfinished-part-stops-backups.md)
 
 ### Wrong answers
 
@@ -703,6 +708,7 @@ the [known issues](../docs/known-issues.md).
 - [A slow clock that was heard first dated writes early](bugs/wrong-answers/slow-clock-heard-first.md)
 - [A starting server took the lowest level for the cluster's](bugs/wrong-answers/starting-server-guesses-the-level.md)
 - [`notify --from-listing` announces no delete that was trimmed](bugs/wrong-answers/listing-announces-no-delete.md)
+- [Two operators both get a yes from `may-stop`](bugs/wrong-answers/two-operators-get-a-yes.md)
 
 ### Security, and clients that harm others
 
@@ -776,6 +782,8 @@ the [known issues](../docs/known-issues.md).
 - [Half a megabyte of puts with a forged token stopped every encoder of a server](bugs/security/forged-tokens-stall-encoders.md)
 - [Long heads took several times a server's memory, or its processor](bugs/security/long-heads-are-not-counted.md)
 - [One customer's refused requests for tokens held up everybody's writes](bugs/security/refused-tokens-stall-all-writes.md)
+- [With a copy of an earlier release's head, `--overwrite` revokes newer keys](bugs/security/copied-head-revokes-newer-keys.md)
+- [A restore brings back a credential that was revoked after the newest head](bugs/security/revocation-after-the-newest-head.md)
 
 ### Hangs, and repair that does not end
 
@@ -951,6 +959,9 @@ the [known issues](../docs/known-issues.md).
 - [One refused event held up other keys' events](bugs/availability/refused-event-holds-up-others.md)
 - [The slowest links were never measured, and so not paced](bugs/availability/slowest-links-were-not-measured.md)
 - [A crowd's own queue passed for a slow disk, and every write was too late](bugs/availability/standing-queue-passes-for-a-slow-disk.md)
+- [An empty disk beside a voter with a backlog stopped every put](bugs/availability/empty-disk-beside-a-backlog.md)
+- [A voter that had missed the raise to level 14 kept no backlog](bugs/availability/missed-raise-stalls-the-majority.md)
+- [A restarted survivor of a set with no majority knew no time](bugs/availability/survivor-knows-no-time.md)
 
 ### Live video
 
@@ -1063,6 +1074,7 @@ the [known issues](../docs/known-issues.md).
 ### Compatibility
 
 - [The core of ceph/s3-tests](runs/ceph-s3-tests.md)
+- [Documents that disagreed](runs/documents-that-disagreed.md)
 
 ### Faults
 
@@ -1074,4 +1086,3 @@ the [known issues](../docs/known-issues.md).
 - [A search of fresh seeds, with level 13](runs/seeds-of-level-13.md)
 - [Trying to break the last changes of level 13](runs/breaking-the-last-changes.md)
 - [Searching for bugs, before and after the first fixes of level 14](runs/searching-level-14.md)
-- [Documents that disagreed](runs/documents-that-disagreed.md)

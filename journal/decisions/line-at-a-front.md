@@ -34,8 +34,22 @@ While the port has had an encoder's write within a minute, all connections are a
 
 ## With a port for encoders
 
-`benchmarks/front-limit` runs a front for a tenth of the time, beside eight ffmpegs.
+`benchmarks/front-limit` lets a front run for a tenth of the time, beside eight ffmpegs on [their own port](../bugs/availability/crowd-turns-encoders-away.md). These are single runs, with everything on three cores of a very busy machine.
 
-## What is left
+| case | peak a second | served, of the peak | well after | lost segments |
+|---|---|---|---|---|
+| twice the peak | 916 | 183% | 5 s | 0 of 408 |
+| a pause of 4 s | 690 | | 3 s | 0 |
+| HTTPS, twice | 588 | 70% | 12 s | 0 |
+| HTTPS, twice | 776 | 109% | 9 s | 0 |
+| HTTPS, 1.2 times | 700 | 108% | 7 s | 0 |
+| twice, with the encoders on the crowd's port | 1,128 | 40% | 16 s | 73 |
 
-[Encoders need a port of their own](../bugs/availability/crowd-turns-encoders-away.md) to be safe from any crowd. Servers have the same code, but no line: that was not tried.
+The first three took the peak with 32 clients. Those mostly wait for the front's next share of time, so that peak is too low, and the overload milder than it says. The rest have 256.
+So the port ends the losses, but "90% in three runs of three" is not shown.
+
+## At servers
+
+Servers now have the line too. With a tenth of a core, and three times the peak of 32 clients, a server served 401 and 355 requests a second with it, and 221 and 172 without. Those were alternate runs of a tester's script, and the build with the line also had the [permits](permits.md).
+
+At twice the peak of 256 clients, `front-limit --server` gave 14% without the line, and 27% and 24% with it, and the server was not well after 20 s. The clients were starved too in those runs: their failures came in bursts of three times the offered rate. It needs an idle machine, and until then counts as [a collapse](../bugs/data-loss/overload-is-noticed-late.md).
