@@ -1,6 +1,6 @@
 # One beat for writes and reads
 
-**What holds now.** The interval now follows [the leader's own load](batching.md), from 2 ms, and not the machine's pressure. Otherwise this stands. After a round of Raft with eight writes or more, the leader waits for a *round interval* before it begins the
+**What holds now.** [The interval is gone,](rounds-in-flight.md) and every round asks all followers. Until then, after a round of Raft with eight writes or more, the leader waits for a *round interval* before it begins the
 next. Reads [no longer wait for those rounds](read-rounds.md). The interval is 5 ms while the leader's machine has idle CPU, and grows to 20 ms as
 tasks come to wait for it. A round that already has 200 writes does not wait. This entry calls the interval the *beat*. Its first
 section explains the rule. The others describe a fixed interval, and their runs still had [packers](packers.md).

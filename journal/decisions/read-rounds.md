@@ -1,5 +1,7 @@
 # Reads in fewer rounds
 
+**What holds now.** Polls and overlapping requests stay. [The intervals are gone.](rounds-in-flight.md)
+
 ## The problem
 
 With servers 2 ms apart, an idle read took 6.7 ms, of which 4 were two round trips: to the leader, and from it to a quorum.

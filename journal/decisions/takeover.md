@@ -45,6 +45,19 @@ So an election still takes the 60 ms if a second voter has stalled. The canvass 
 
 Leading makes a busy machine late, so the lead could go round for ever. A leader therefore discounts what its lateness rose by in its first 2 s, and forgets that over some 20 s. It asks its followers for theirs only while its own is over 2 ms.
 
+### The hand-over stays
+
+A review would have removed it, as a third reason to change leaders for slowness, which gains only milliseconds. But those are the whole of a request.
+In the simulator, 25 voters 1.9 ms apart took 2,000 deletes and 4,000 reads a second. All lost a tenth of their time in stalls of 5 to 25 ms, and three lost half. Cells are of two runs.
+
+| median; p99, ms | a delete | a read |
+|---|---|---|
+| a sound leader, one run | 11.9; 46 | 6.0; 39 |
+| a starved one, which stays | 18.5; 59 and 17.7; 52 | 12.5; 49 and 12.0; 43 |
+| a starved one, which hands over once | 11.2; 41 and 12.2; 45 | 5.8; 33 and 6.7; 37 |
+
+No other rule moved that leader, since it never stalls for long enough.
+
 ## Figures
 
 25 servers, 2 ms apart, shared an idle machine of 32 processors. There was one run of `5e84dde6`, and two of a trial that still passed over the last three voters. **What was kept has not been timed.** It waits up to 60 ms longer if a second voter has stalled.

@@ -141,8 +141,6 @@ pub enum Flaw {
     TrustOwnCommits,
     /// A poll ends with the leader's answer alone.
     PollLeaderAlone,
-    /// Under load, a read waits for the next round of writes.
-    ReadWithWrites,
     /// A voter says nothing of its log until it can answer an inquiry in full.
     KeepCommitsQuiet,
     /// A voter whose log is a copy gives up on silent voters, like any other.
@@ -287,7 +285,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 93] = [
+    pub const ALL: [Flaw; 92] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -350,7 +348,6 @@ impl Flaw {
         Flaw::OverlookLapse,
         Flaw::TrustOwnCommits,
         Flaw::PollLeaderAlone,
-        Flaw::ReadWithWrites,
         Flaw::KeepCommitsQuiet,
         Flaw::TrustCopiedLog,
         Flaw::TrustOutdatedLog,

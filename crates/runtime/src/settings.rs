@@ -199,13 +199,7 @@ pub struct Settings {
     /// in small sets.
     pub volume_share_bytes: u64,
 
-    /// Under load, the shortest time between two Raft rounds among 25 voters, so that each round
-    /// batches more. It falls to a tenth while the leader keeps up with ease, and is shorter
-    /// with fewer voters. 0 turns it off.
-    pub round_interval_ms: u64,
-    /// A round with this many writes, or with reads from this many servers, counts as load.
-    pub round_interval_from_requests: u64,
-    /// How many voters beyond a wide quorum the leader asks to confirm a round.
+    /// How many voters beyond a wide quorum a follower polls.
     pub read_spares: u64,
     /// How much of the Raft log is applied between checkpoints of the index, at most.
     pub checkpoint_bytes: u64,
@@ -297,8 +291,6 @@ impl Default for Settings {
             compaction_slack_bytes: MIB / 4,
             volume_bytes: 64 * MIB,
             volume_share_bytes: 8 * MIB,
-            round_interval_ms: 20,
-            round_interval_from_requests: 8,
             read_spares: 1,
             checkpoint_bytes: 8 * MIB,
             log_keep_bytes: 256 * 1024 * MIB,
@@ -379,7 +371,6 @@ impl Settings {
             ("volume_bytes", self.volume_bytes, 64, 64 * MIB),
             ("volume_share_bytes", self.volume_share_bytes, 64, 8 * MIB),
             ("other_set_idle_ms", self.other_set_idle_ms, 1000, 86_400_000),
-            ("round_interval_ms", self.round_interval_ms, 0, 100),
             ("read_spares", self.read_spares, 0, 1000),
             ("expiry_run_keys", self.expiry_run_keys, 1, 1 << 16),
             ("lookahead_threads", self.lookahead_threads, 1, 256),
@@ -410,7 +401,6 @@ impl Settings {
             ("slack", self.slack.into(), 0, 85),
             ("other_set_connections", self.other_set_connections, 0, 1 << 16),
             ("compaction_slack_bytes", self.compaction_slack_bytes, 0, TIB),
-            ("round_interval_from_requests", self.round_interval_from_requests, 0, 1 << 30),
             ("checkpoint_bytes", self.checkpoint_bytes, 0, 4096 * MIB),
             ("lookahead_from_bytes", self.lookahead_from_bytes, 0, NEVER),
         ];

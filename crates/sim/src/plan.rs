@@ -254,8 +254,6 @@ fn settings(rng: &mut SimRng, options: Options) -> Settings {
         volume_bytes: pack_bytes * rng.pick(&[1, 4, 16]),
         volume_share_bytes: pack_bytes * rng.pick(&[1, 2, 16]),
         merge_after_ms: rng.pick(&[0, 1000, 3000, 3_600_000]),
-        round_interval_ms: rng.pick(&[20, 100]),
-        round_interval_from_requests: rng.pick(&[1, 2, 8]),
         read_spares: rng.pick(&[0, 0, 2]),
         checkpoint_bytes: rng.pick(&[100, 1000, 1 << 20]),
         log_keep_ms: rng.pick(&[0, 1000, 30_000]),

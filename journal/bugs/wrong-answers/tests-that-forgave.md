@@ -9,7 +9,7 @@
 | `a_cluster_grows_from_3_to_5_to_9_under_load_while_servers_are_killed` | The old leader came back before the move. | It misses both moves again. |
 | `the_leaders_log_stays_bounded_while_a_majority_cannot_write` | An empty log passed if the leader had gone. | The round is repeated, five times at most, until the log has its evidence. The bound holds in each. |
 | `each_server_is_upgraded_one_goes_back_and_the_level_rises_with_no_failed_request` | Its load had lost its deletes and its largest value, and one binary played both releases. | Both are back, and the suite builds the last release from the history. |
-| `a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes` | With the flaw `ReadWithWrites` planted, it still passed. | It also bounds reads at the leader, and catches that flaw. Over 24 seeds, for the three intervals, they took at most 5.1, 11.1 and 18.2 ms, and with the flaw at least 6.1, 14.3 and 26.2. |
+| the scenario of reads beside rounds of writes, which [went with the round interval](../../decisions/rounds-in-flight.md) | With the flaw `ReadWithWrites` planted, it still passed. | It also bounds reads at the leader, and catches that flaw. Over 24 seeds, for the three intervals, they took at most 5.1, 11.1 and 18.2 ms, and with the flaw at least 6.1, 14.3 and 26.2. |
 | `a_source_releases_its_tables_when_the_receiver_dies` | A power cut could waste more of a snapshot. | It also demands that no finished table is sent again, unless the source has replaced it. |
 | `confirming_reads_with_old_answers_is_caught` | Only a script found that stale read, and not the check of random runs' histories. | The schedule `DeposedLeader` finds it in its first seed. It is in the usual mix too. |
 | `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links` | Twelve seeds hid that [the bug was still open](../availability/large-tail-slows-failover.md), and 25 voters had no test. | 100 seeds on nine must pass, with six that once failed. Another test plays 25 voters. |

@@ -8,9 +8,13 @@ use toml::{Table, Value};
 
 use crate::units::{parse_bytes, parse_time};
 
+/// Keys that no longer do anything, but may be left in a server's file.
+const RETIRED: &[&str] = &["round_interval_ms", "round_interval_from_requests"];
+
 /// The settings that a table describes, once they have been checked.
 pub fn settings(tuning: &Table) -> Result<Settings> {
     let mut tuning = tuning.clone();
+    tuning.retain(|key, _| !RETIRED.contains(&key));
     for (key, value) in &mut tuning {
         *value = plain(key, value)?;
     }
@@ -54,6 +58,11 @@ mod tests {
 
     fn read(text: &str) -> Result<Settings> {
         settings(&text.parse().unwrap())
+    }
+
+    #[test]
+    fn a_retired_key_is_taken_and_changes_nothing() {
+        assert_eq!(read("round_interval_ms = 5").unwrap(), Settings::default());
     }
 
     #[test]

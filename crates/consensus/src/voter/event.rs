@@ -86,8 +86,6 @@ pub(super) struct Proposal {
     pub(super) undated_bytes: usize,
     /// The server that waits for it to commit.
     pub(super) waiter: Option<ServerId>,
-    /// The number of writes in it.
-    pub(super) writes: usize,
 }
 
 /// The outcome of a job that adds entries to the archive.

@@ -483,7 +483,6 @@ impl Voter {
         }
         // Nobody waits for watermarks to commit, and they are most of an idle cluster's records.
         let waiter = (!matches!(record, Record::Watermarks(..))).then_some(proposer);
-        let writes = if let Record::Batch(batch) = &record { batch.writes.len() } else { 0 };
         let mut data = record.encode();
         let undated_bytes = data.len();
         if matches!(record, Record::Batch(_) | Record::Expire(_)) {
@@ -500,7 +499,6 @@ impl Voter {
             data: Bytes::from(data),
             undated_bytes,
             waiter,
-            writes,
         }));
     }
 

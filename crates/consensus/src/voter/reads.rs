@@ -9,12 +9,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardwright_core::state::read::State;
 use shardwright_core::voting::poll::Demand;
-use shardwright_core::voting::reads::{self, Next, ReadQueue};
+use shardwright_core::voting::reads::{self, ReadQueue};
 use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{Reply, Request};
 use tokio::sync::{Notify, oneshot};
 
-use super::driver::spacing;
 use super::event::Event;
 use super::shared::Shared;
 
@@ -94,15 +93,12 @@ impl Reads {
     }
 
     pub(super) async fn run(self: Arc<Self>) {
-        let context = &self.shared.context;
-        let env = &context.env;
+        let env = &self.shared.context.env;
         loop {
-            let gap = spacing::read_period(context);
-            let next = self.queue.lock().next(env.now(), gap, |read| !read.is_closed());
+            let next = self.queue.lock().next(env.now(), |read| !read.is_closed());
             match next {
-                Next::Send(request) => env.spawn_urgent(Box::pin(self.clone().request(request))),
-                Next::Wait(time) => _ = env.timeout(time, self.changed.notified()).await,
-                Next::Rest => self.changed.notified().await,
+                Some(request) => env.spawn_urgent(Box::pin(self.clone().request(request))),
+                None => self.changed.notified().await,
             }
         }
     }

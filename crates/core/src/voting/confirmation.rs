@@ -26,12 +26,8 @@
 //! *echoes* the latest that it received while it was in that leader's term. A follower that has heard
 //! a later self goes on echoing that, and so shows the leader that it has gone back.
 //!
-//! A round with entries asks all followers, so it waits for the median one. Rounds of reads are more
-//! frequent, and ask only the followers that were quickest last time: enough for a quorum,
-//! and a spare, which by default makes 14 of 24. If the round is still unconfirmed at its
-//! second tick, all the others are asked too.
+//! A round asks all followers, so it waits only for the quickest that make a quorum.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -60,8 +56,6 @@ pub const MAX_WAITING: usize = 4096;
 #[derive(Clone)]
 pub struct Confirmation<R> {
     shape: Shape,
-    /// How many followers a round asks beyond a wide quorum.
-    spares: usize,
     /// The latest round. Its number is never reused, so a late echo confirms nothing newer.
     latest: Stamp,
     /// The number of the last round that has been confirmed.
@@ -84,7 +78,6 @@ pub struct Confirmation<R> {
     claim: u64,
     /// Each follower's highest echo in this term.
     echoes: BTreeMap<RaftId, Echo>,
-    echo_count: u64,
     /// As a follower: the latest round that any leader has sent, and that leader's term.
     heard: (u64, Stamp),
     /// As a follower: the last index that it has acknowledged, and the term in which it did so.
@@ -160,21 +153,19 @@ struct Round<R> {
     ticks: u32,
 }
 
-/// A follower's highest echo. Echoes sort by the latest round first, and then by the quickest.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// A follower's first echo of its highest round. That left after the round's reads began, so they need not
+/// wait for what the follower has acknowledged since.
+#[derive(Clone, Copy, Default)]
 struct Echo {
-    round: Reverse<u64>,
-    /// How many echoes had arrived up to this one.
-    arrival: u64,
+    round: u64,
     receipt: Receipt,
 }
 
 impl<R> Confirmation<R> {
     /// The state of a voter that has just started.
-    pub fn new(shape: Shape, spares: usize) -> Confirmation<R> {
+    pub fn new(shape: Shape) -> Confirmation<R> {
         Confirmation {
             shape,
-            spares,
             latest: Stamp::default(),
             confirmed: 0,
             last_read: 0,
@@ -187,7 +178,6 @@ impl<R> Confirmation<R> {
             latest_claim: u64::MAX,
             claim: u64::MAX,
             echoes: BTreeMap::new(),
-            echo_count: 0,
             heard: Default::default(),
             acknowledged: LogEnd::default(),
             received: LogEnd::default(),
@@ -211,11 +201,6 @@ impl<R> Confirmation<R> {
     /// Whether any request for a read index is waiting for a round to begin.
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
-    }
-
-    /// How many requests for a read index are in rounds that are not yet confirmed.
-    pub fn unconfirmed_reads(&self) -> usize {
-        self.unconfirmed.iter().map(|round| round.reads.len()).sum()
     }
 
     /// Makes a new leader count nothing of its own disk until a round has claimed it.
@@ -271,12 +256,8 @@ impl<R> Confirmation<R> {
             restarted: std::mem::take(&mut self.restarted),
             ticks: 0,
         });
-        let mut followers = self.quickest_first(raft);
-        let wanted = followers.len().div_ceil(2) + 1 + self.spares;
+        let mut followers = followers(raft);
         followers.retain(|&id| !raft.quorum().leaves_out(server_of(id)));
-        if entries.is_empty() {
-            followers.truncate(wanted);
-        }
         Some(followers)
     }
 
@@ -338,24 +319,20 @@ impl<R> Confirmation<R> {
         }
         if raft.replica(follower).is_some() {
             let echo = self.echoes.entry(follower).or_default();
-            if stamp.round > echo.round.0 {
-                self.echo_count += 1;
-                (echo.round, echo.arrival) = (Reverse(stamp.round), self.echo_count);
-            }
-            if stamp.round == echo.round.0 {
-                echo.receipt = stamp.receipt;
+            if stamp.round > echo.round {
+                *echo = Echo { round: stamp.round, receipt: stamp.receipt };
             }
         }
         Ok(())
     }
 
     /// Advances time by one tick. If that makes a round late, returns all the followers that have
-    /// yet to echo it, which need heartbeats. Those that were asked may be paused or dead.
+    /// yet to echo it, which need heartbeats, since the first may have been lost.
     pub fn tick(&mut self, raft: &impl RaftView) -> Option<Vec<RaftId>> {
         self.unconfirmed.iter_mut().for_each(|round| round.ticks = round.ticks.saturating_add(1));
         let late = self.unconfirmed.iter().rfind(|round| round.ticks == LATE_TICKS);
         let late = late.filter(|_| raft.is_leader())?;
-        let mut followers = self.quickest_first(raft);
+        let mut followers = followers(raft);
         followers.retain(|&id| self.echoed(id) < late.number);
         Some(followers)
     }
@@ -380,7 +357,7 @@ impl<R> Confirmation<R> {
     fn take_settled(&mut self, raft: &impl RaftView) -> Option<(LogEnd, Vec<R>)> {
         let round = self.unsettled.front_mut()?;
         let is_recent =
-            |echo: &&Echo| echo.round.0 >= round.number || Flaw::TrustOldEchoes.is_planted();
+            |echo: &&Echo| echo.round >= round.number || Flaw::TrustOldEchoes.is_planted();
         let receipt = |id| self.echoes.get(&id).filter(is_recent).map(|echo| echo.receipt);
         let voters = raft.membership();
         let received =
@@ -404,7 +381,7 @@ impl<R> Confirmation<R> {
     fn confirm_oldest(&mut self, raft: &impl RaftView) -> Option<Round<R>> {
         let oldest = self.unconfirmed.front()?.number;
         let least = if Flaw::TrustOldEchoes.is_planted() { self.last_read } else { oldest };
-        let is_recent = |echo: &Echo| echo.round.0 >= least;
+        let is_recent = |echo: &Echo| echo.round >= least;
         let confirms = |id| id == raft.id() || self.echoes.get(&id).is_some_and(is_recent);
         // Counting first is much cheaper, and no smaller number can be a majority of the voters.
         let count = 1 + self.echoes.values().filter(|echo| is_recent(echo)).count();
@@ -425,7 +402,7 @@ impl<R> Confirmation<R> {
         let Some(late) = late else { return Vec::new() };
         let has_echoed = |id| id == raft.id() || self.echoed(id) >= late.number;
         let has_majority = raft.membership().is_majority(has_echoed);
-        let mut followers = self.quickest_first(raft);
+        let mut followers = followers(raft);
         followers.retain(|&id| has_majority && !has_echoed(id));
         followers
     }
@@ -447,17 +424,16 @@ impl<R> Confirmation<R> {
     }
 
     fn echoed(&self, follower: RaftId) -> u64 {
-        self.echoes.get(&follower).map_or(0, |echo| echo.round.0)
+        self.echoes.get(&follower).map_or(0, |echo| echo.round)
     }
+}
 
-    /// The other voters. One that is paused or dead falls to the end after a single round.
-    fn quickest_first(&self, raft: &impl RaftView) -> Vec<RaftId> {
-        let Membership { voters: mut followers, outgoing, .. } = raft.membership();
-        followers.extend(outgoing);
-        followers.retain(|&id| id != raft.id());
-        followers
-            .sort_unstable_by_key(|id| (self.echoes.get(id).copied().unwrap_or_default(), *id));
-        followers.dedup();
-        followers
-    }
+/// The other voters.
+fn followers(raft: &impl RaftView) -> Vec<RaftId> {
+    let Membership { voters: mut followers, outgoing, .. } = raft.membership();
+    followers.extend(outgoing);
+    followers.retain(|&id| id != raft.id());
+    followers.sort_unstable();
+    followers.dedup();
+    followers
 }

@@ -5,7 +5,7 @@
 //! ([`confirmation`](super::confirmation)), and so every write that was acknowledged before the
 //! read began. A read that arrives while a request is in flight waits for the next one, since a
 //! write may have been acknowledged in between. So that it need not wait for that answer as well, a
-//! few requests overlap, evenly spaced.
+//! few requests overlap.
 //!
 //! The caller serves the reads once it has applied the log up to that index. Time decides only when
 //! a request is repeated, so no clock can make a read stale.
@@ -15,7 +15,8 @@ use std::time::Duration;
 
 /// The shortest wait for an answer before a request is repeated.
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
-const MAX_IN_FLIGHT: usize = 3;
+/// An answer takes about as long as the leader needs to begin this many rounds.
+const MAX_IN_FLIGHT: usize = 6;
 
 /// The reads on one voter that have no read index yet. `R` is whatever resumes a read.
 pub struct ReadQueue<R> {
@@ -23,8 +24,6 @@ pub struct ReadQueue<R> {
     reads: VecDeque<(u64, R)>,
     next_number: u64,
     in_flight: Vec<Request>,
-    /// How long the last answer took.
-    elapsed: Duration,
     /// How long to wait for an answer. It follows the time that answers take, or else over a slow
     /// link every one would come too late.
     timeout: Duration,
@@ -40,17 +39,6 @@ pub struct Request {
     pub timeout: Duration,
 }
 
-/// What the caller must do next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Next {
-    /// Send this request, and report how it ends.
-    Send(Request),
-    /// Ask again after this long, or when a request has ended.
-    Wait(Duration),
-    /// Ask again when a read has been added, or a request has ended.
-    Rest,
-}
-
 impl<R> ReadQueue<R> {
     /// An empty queue. A request is repeated within `max_timeout`, or 500 ms if that is longer.
     pub fn new(max_timeout: Duration) -> ReadQueue<R> {
@@ -58,7 +46,6 @@ impl<R> ReadQueue<R> {
             reads: VecDeque::new(),
             next_number: 0,
             in_flight: Vec::new(),
-            elapsed: Duration::ZERO,
             timeout: MIN_TIMEOUT,
             max_timeout: max_timeout.max(MIN_TIMEOUT),
         }
@@ -71,35 +58,25 @@ impl<R> ReadQueue<R> {
         is_first
     }
 
-    /// Begins a request, if a read that is still wanted needs one. Requests that overlap are at least
-    /// `least_gap` apart.
-    pub fn next(
-        &mut self,
-        now: Duration,
-        least_gap: Duration,
-        is_wanted: impl Fn(&R) -> bool,
-    ) -> Next {
+    /// Begins a request, if a read that is still wanted needs one, and few are in flight. The caller must
+    /// report how it ends, and ask again then, and whenever [`ReadQueue::push`] says so.
+    pub fn next(&mut self, now: Duration, is_wanted: impl Fn(&R) -> bool) -> Option<Request> {
         self.reads.retain(|(_, read)| is_wanted(read));
-        let Some(&(needed, _)) = self.reads.back() else { return Next::Rest };
-        if let Some(latest) = self.in_flight.last() {
-            if latest.number >= needed || self.in_flight.len() == MAX_IN_FLIGHT {
-                return Next::Rest;
-            }
-            let due = latest.sent_at + least_gap.max(self.elapsed / MAX_IN_FLIGHT as u32);
-            if now < due {
-                return Next::Wait(due - now);
-            }
+        let &(needed, _) = self.reads.back()?;
+        let is_sent = self.in_flight.last().is_some_and(|latest| latest.number >= needed);
+        if is_sent || self.in_flight.len() == MAX_IN_FLIGHT {
+            return None;
         }
         let request = Request { number: self.next_number, sent_at: now, timeout: self.timeout };
         self.next_number += 1;
         self.in_flight.push(request);
-        Next::Send(request)
+        Some(request)
     }
 
     /// Notes that a request has been answered. Returns the reads that may use the answer.
     pub fn answered(&mut self, request: Request, now: Duration) -> Vec<R> {
-        self.elapsed = now.saturating_sub(request.sent_at);
-        self.timeout = (self.elapsed * 2).clamp(MIN_TIMEOUT, self.max_timeout);
+        let elapsed = now.saturating_sub(request.sent_at);
+        self.timeout = (elapsed * 2).clamp(MIN_TIMEOUT, self.max_timeout);
         self.in_flight.retain(|other| other.number > request.number);
         let served = self.reads.partition_point(|&(first, _)| first <= request.number);
         self.reads.drain(..served).map(|(_, read)| read).collect()

@@ -25,8 +25,8 @@ use crate::model::ids::ServerId;
 use crate::model::seal::checksum;
 use crate::recovery::tail::LogEnd;
 
-/// A busy leader's messages may be this much further apart than its rounds and two round trips.
-const QUIET: Duration = Duration::from_millis(10);
+/// A busy leader's messages may be this much further apart than two round trips.
+const QUIET: Duration = Duration::from_millis(20);
 /// Its heartbeat may take this long, besides the round trips. An election takes about as long.
 const PATIENCE: Duration = Duration::from_millis(15);
 /// Each new term doubles that for this long, so leaders that all seem slow are not changed for ever.
@@ -66,8 +66,6 @@ pub struct Complaint {
 /// The delays that are usual at present.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usual {
-    /// The least time between two rounds.
-    pub round_interval: Duration,
     /// The round trip to a majority.
     pub round_trip: Duration,
     /// What else makes an election worth avoiding, such as slow syncs.
@@ -151,7 +149,7 @@ impl Takeover {
     /// When the next step is due, if this or another voter `is_waiting`.
     pub fn due(&self, usual: Usual, is_waiting: bool) -> Option<Duration> {
         let wait = match self.silence.steps {
-            0 => QUIET + usual.round_interval + usual.round_trip * 2 + usual.added,
+            0 => QUIET + usual.round_trip * 2 + usual.added,
             1 => self.patience(usual) + usual.allowance,
             _ => self.patience(usual),
         };
@@ -208,8 +206,7 @@ mod tests {
         Duration::from_millis(ms)
     }
 
-    const USUAL: Usual =
-        Usual { round_interval: ms(5), round_trip: ms(2), added: ms(0), allowance: ms(0) };
+    const USUAL: Usual = Usual { round_trip: ms(2), added: ms(0), allowance: ms(0) };
 
     /// How long after its last message a leader is first complained of.
     fn first_complaint(takeover: &mut Takeover, heard: Duration) -> Duration {
@@ -225,11 +222,11 @@ mod tests {
         let mut takeover = Takeover::default();
         assert_eq!(takeover.due(USUAL, false), None);
         takeover.alarm();
-        assert_eq!(takeover.due(USUAL, false), Some(ms(19)));
-        assert_eq!(first_complaint(&mut takeover, ms(1000)), ms(42));
+        assert_eq!(takeover.due(USUAL, false), Some(ms(24)));
+        assert_eq!(first_complaint(&mut takeover, ms(1000)), ms(47));
         (1..=3).for_each(|term| takeover.enter(term, ms(2000)));
         let waits = [2000, 5000, 8000, 11_000].map(|at| first_complaint(&mut takeover, ms(at)));
-        assert_eq!(waits, [203, 111, 65, 42].map(ms));
+        assert_eq!(waits, [208, 116, 70, 47].map(ms));
         takeover.excuse(ms(12_000));
         assert_eq!(first_complaint(&mut takeover, ms(12_000)), ms(1023));
     }

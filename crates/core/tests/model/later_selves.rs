@@ -56,7 +56,7 @@ pub enum Mishap {
 
 impl Set {
     fn new(servers: u16, is_named: bool) -> Set {
-        let confirmation = Confirmation::new(Shape::new(servers.into()).unwrap(), 0);
+        let confirmation = Confirmation::new(Shape::new(servers.into()).unwrap());
         let mut raft = PlainRaft { term: TERM, is_leader: true, ..PlainRaft::new(0, servers) };
         raft.log = vec![TERM; 1000];
         if is_named {

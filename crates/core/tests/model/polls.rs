@@ -18,7 +18,7 @@ fn voter(me: u16, servers: u16, leader: u16, end: LogEnd) -> (PlainRaft, Standin
     (raft.term, raft.is_leader) = (end.term, me == leader);
     raft.log = [1, end.term][..end.index as usize].into();
     raft.committed = if me == leader { end.index } else { 1 };
-    let mut confirmation = Confirmation::<()>::new(Shape::new(servers.into()).unwrap(), 0);
+    let mut confirmation = Confirmation::<()>::new(Shape::new(servers.into()).unwrap());
     confirmation.acknowledge(end);
     let standing = Standing::of(&raft, &confirmation).unwrap();
     (raft, standing)

@@ -85,7 +85,7 @@ impl Voter {
         let mut voter = Voter {
             raft: PlainRaft { term: 1, ..PlainRaft::new(me, VOTERS) },
             records: Vec::new(),
-            confirmation: Confirmation::new(shape, 0),
+            confirmation: Confirmation::new(shape),
             state: machine.publish().0,
             machine,
         };
@@ -267,7 +267,7 @@ impl Cluster {
                 self.lines.push(format!("{server} answers the read with position {position}"));
             }
         }
-        if leader.confirmation.unconfirmed_reads() > 0 {
+        if !leader.confirmation.is_confirmed(leader.confirmation.latest().round) {
             self.lines.push(format!("{server} lacks a quorum for its round"));
         }
     }

@@ -22,7 +22,7 @@ struct Leader {
 
 impl Leader {
     fn of(servers: u16) -> Leader {
-        let rounds = Confirmation::new(Shape::new(servers.into()).unwrap(), 1);
+        let rounds = Confirmation::new(Shape::new(servers.into()).unwrap());
         Leader { raft: leader(servers, 7), rounds, stamps: vec![Stamp::default()] }
     }
 
@@ -135,7 +135,7 @@ fn a_deposed_leader_refuses_every_read_and_never_reuses_a_round() {
 #[test]
 fn a_follower_does_not_echo_a_round_that_arrived_after_it_had_left_the_term() {
     let mut raft = PlainRaft { term: 2, ..PlainRaft::new(1, 3) };
-    let mut rounds = Confirmation::<()>::new(Shape::new(3).unwrap(), 0);
+    let mut rounds = Confirmation::<()>::new(Shape::new(3).unwrap());
     let mut leader = Leader::of(3);
     for round in 1..=6 {
         leader.read("read");
@@ -151,14 +151,13 @@ fn a_follower_does_not_echo_a_round_that_arrived_after_it_had_left_the_term() {
 }
 
 #[test]
-fn a_round_asks_the_quickest_fourteen_and_the_others_only_when_it_is_late() {
+fn a_round_asks_all_followers_and_once_it_is_late_those_that_have_not_answered() {
     let mut leader = Leader::of(25);
-    leader.read("first");
-    leader.echo(&Vec::from_iter((1..25).rev()), 2, 1).unwrap();
-    assert_eq!(leader.read("second"), Some((11..25).rev().map(id).collect()));
-    assert_eq!(leader.echo(&Vec::from_iter(13..25), 2, 2), None);
+    assert_eq!(leader.read("read"), Some((1..25).map(id).collect()));
+    assert_eq!(leader.echo(&Vec::from_iter(13..25), 2, 1), None);
     let asked = [(); 3].map(|()| leader.rounds.tick(&leader.raft));
-    assert_eq!(asked, [None, Some((1..13).rev().map(id).collect()), None]);
+    assert_eq!(asked, [None, Some((1..13).map(id).collect()), None]);
+    assert_eq!(leader.echo(&[5], 2, 1), Some((7, vec!["read"])));
 }
 
 #[test]
@@ -176,7 +175,7 @@ fn a_read_waits_for_an_entry_only_while_a_quorum_may_have_acknowledged_it() {
         let mut leader = Leader::of(5);
         leader.raft.log.push(2);
         leader.read("read");
-        let mut holder = Confirmation::<()>::new(Shape::new(5).unwrap(), 0);
+        let mut holder = Confirmation::<()>::new(Shape::new(5).unwrap());
         holder.acknowledge(LogEnd { term: 2, index: 8 });
         holder.receive_round(&leader.raft, 2, leader.stamps[1]);
         for follower in [1, 2] {
@@ -190,6 +189,22 @@ fn a_read_waits_for_an_entry_only_while_a_quorum_may_have_acknowledged_it() {
 }
 
 #[test]
+fn a_read_does_not_wait_for_an_entry_that_is_acknowledged_after_its_round_was_echoed() {
+    let mut leader = Leader::of(5);
+    leader.raft.log.push(2);
+    leader.read("read");
+    let mut holder = Confirmation::<()>::new(Shape::new(5).unwrap());
+    holder.receive_round(&leader.raft, 2, leader.stamps[1]);
+    for index in [7, 8] {
+        holder.acknowledge(LogEnd { term: 2, index });
+        for follower in [1, 2, 3] {
+            leader.rounds.receive_echo(&leader.raft, id(follower), 2, holder.echo(2)).unwrap();
+        }
+    }
+    assert_eq!(leader.echo(&[], 2, 1), Some((7, vec!["read"])));
+}
+
+#[test]
 fn a_read_does_not_wait_for_the_leaders_own_disk_if_that_is_full() {
     let mut leader = Leader::of(3);
     leader.rounds.prepare_claim(Some(7), 7);
@@ -198,7 +213,7 @@ fn a_read_does_not_wait_for_the_leaders_own_disk_if_that_is_full() {
     leader.raft.log.push(2);
     leader.rounds.prepare_claim(Some(7), 8);
     leader.read("read");
-    let mut holder = Confirmation::<()>::new(Shape::new(3).unwrap(), 0);
+    let mut holder = Confirmation::<()>::new(Shape::new(3).unwrap());
     holder.acknowledge(LogEnd { term: 2, index: 8 });
     holder.receive_round(&leader.raft, 2, leader.stamps[2]);
     leader.rounds.receive_echo(&leader.raft, id(1), 2, holder.echo(2)).unwrap();

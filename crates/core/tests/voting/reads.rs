@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use shardwright_core::voting::reads::{Next, ReadQueue, Request};
+use shardwright_core::voting::reads::{ReadQueue, Request};
 
 const NOW: Duration = Duration::ZERO;
 
@@ -9,10 +9,7 @@ fn queue() -> ReadQueue<&'static str> {
 }
 
 fn send(queue: &mut ReadQueue<&str>) -> Request {
-    match queue.next(NOW, Duration::ZERO, |&read| read != "cancelled") {
-        Next::Send(request) => request,
-        other => panic!("no request is sent: {other:?}"),
-    }
+    queue.next(NOW, |&read| read != "cancelled").expect("a request is sent")
 }
 
 #[test]
@@ -27,7 +24,7 @@ fn a_read_never_uses_the_answer_to_a_request_that_was_sent_before_it_began() {
     assert_eq!(queue.answered(second, NOW), ["late"]);
     let third = send(&mut queue);
     assert_eq!(queue.answered(third, NOW), ["last"]);
-    assert_eq!(queue.next(NOW, Duration::ZERO, |_| true), Next::Rest);
+    assert_eq!(queue.next(NOW, |_| true), None);
 }
 
 #[test]
@@ -43,21 +40,18 @@ fn a_repeated_request_serves_all_the_reads_that_are_still_wanted() {
 }
 
 #[test]
-fn three_requests_overlap_with_gaps_and_a_later_one_makes_up_for_those_that_are_lost() {
-    let (mut queue, gap) = (queue(), Duration::from_millis(2));
-    let sent = ["a", "b", "c"].map(|read| {
+fn six_requests_overlap_and_a_later_one_makes_up_for_those_that_are_lost() {
+    let (mut queue, reads) = (queue(), ["a", "b", "c", "d", "e", "f"]);
+    let sent = reads.map(|read| {
         assert!(queue.push(read));
-        if read != "a" {
-            assert_eq!(queue.next(NOW, gap, |_| true), Next::Wait(gap));
-        }
         send(&mut queue)
     });
-    assert!(queue.push("d") && !queue.push("e"));
-    assert_eq!(queue.next(gap, gap, |_| true), Next::Rest);
-    assert_eq!(queue.answered(sent[2], gap), ["a", "b", "c"]);
-    assert!(queue.answered(sent[0], gap).is_empty());
+    assert!(queue.push("g") && !queue.push("h"));
+    assert_eq!(queue.next(NOW, |_| true), None);
+    assert_eq!(queue.answered(sent[5], NOW), reads);
+    assert!(queue.answered(sent[0], NOW).is_empty());
     let last = send(&mut queue);
-    assert_eq!(queue.answered(last, gap), ["d", "e"]);
+    assert_eq!(queue.answered(last, NOW), ["g", "h"]);
 }
 
 #[test]

@@ -40,7 +40,9 @@ pub(crate) async fn run(server: Arc<Server>) {
         let mut report = server.holder.report();
         let SetView { applied, position, .. } = server.order.set_view();
         let part = thrift.judge(context.env.now(), position, context.identity.shape.servers());
-        context.env.set_thrift(part * context.cpu_pressure.shortage());
+        // Every request passes the leader two or three times.
+        let leads = server.order.leader() == Some(context.identity.me);
+        context.env.set_thrift(if leads { 0.0 } else { part * context.cpu_pressure.shortage() });
         report.progress = behind.advance(context.env.now(), applied);
         report.is_lagging =
             behind.judge(applied, &context.peers.of_serving_peers(|peer| peer.progress));
@@ -99,7 +101,6 @@ pub(crate) async fn run(server: Arc<Server>) {
         let stall = stalls.recent(context.env.now());
         report.lag_us = micros(stall.map_or(lag, |stall| lag.max(stall.length)));
         let stall = stall.filter(|it| !it.is_news).map_or(Duration::ZERO, |it| it.length);
-        let leads = report.leader == Some(context.identity.me);
         let (delays, others) = (Delays { lag, stall, leads }, peers_lags(context));
         report.status.slow =
             detector.judge(context.identity.shape, context.env.now(), delays, &others);

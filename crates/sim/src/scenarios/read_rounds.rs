@@ -1,4 +1,4 @@
-//! How a read gets its read index: by a poll, or from one of the leader's rounds.
+//! How long requests wait for the leader's rounds, and how a read gets its read index by a poll.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,60 +16,88 @@ use crate::cluster::Cluster;
 use crate::history::{Answer, Request};
 use crate::network::{Conditions, both_ways};
 
-async fn median_read(cluster: &Arc<Cluster>, gateway: usize, pause: Duration) -> Duration {
-    let timed = async |turn: u32| {
+/// The median time of a hundred requests, which begin this far apart.
+async fn median(
+    cluster: &Arc<Cluster>,
+    gateways: &[usize],
+    pause: Duration,
+    request: fn() -> Request,
+) -> Duration {
+    let timed = async |(turn, &gateway)| {
         cluster.sleep(pause * turn).await;
         let began = cluster.world.now();
-        Client::prompt(cluster).retry(gateway, || Request::Buckets).await;
+        Client::prompt(cluster).retry(gateway, request).await;
         cluster.world.now() - began
     };
-    let mut times = join_all((0..100).map(timed)).await;
+    let mut times = join_all((0..100).zip(gateways.iter().cycle()).map(timed)).await;
     *times.select_nth_unstable(50).1
 }
 
-/// A read at an idle leader is one round, and is the measure of the others.
-#[test]
-fn a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes() {
-    let settings = Settings { round_interval_ms: 100, pack_wait_ms: 0, ..Settings::default() };
-    run_on_sizes(&[(9, 2)], settings, async |cluster: Arc<Cluster>| {
-        end_disk_stalls(&cluster);
-        check::recovers(&cluster).await;
-        cluster.network.set_conditions(Conditions { latency_us: 1000, ..Conditions::FAIR });
-        let (ms, leader) = (Duration::from_millis, cluster.leader().expect("it has recovered"));
-        let round = median_read(&cluster, leader, ms(30)).await;
-        let idle = median_read(&cluster, (leader + 1) % 9, ms(30)).await;
-        assert!(idle < round * 5 / 4, "an idle read takes {idle:?}, and a round {round:?}");
+fn read() -> Request {
+    Request::Buckets
+}
 
-        let deletes = join_all((0..1000).map(async |turn| {
-            cluster.sleep(ms(1) * turn / 4).await;
-            let delete = Command::Delete { key: key("key"), condition: Condition::Always };
-            Client::prompt(&cluster).ask(leader, Request::Write(delete), LIVE_LIMIT).await;
-        }));
-        let reads = async {
-            // Every fourth server feels the same pressure on its processors.
-            let [at_follower, at_leader] =
-                [(leader + 4) % 8, leader].map(|id| median_read(&cluster, id, ms(2)));
-            let (busy, leading) = join(at_follower, at_leader).await;
-            println!(
-                "round {round:?}, idle {idle:?}, busy {busy:?}, at server {leader}, which leads, {leading:?}"
-            );
-            // The next round of writes is usually half an interval away.
-            let interval = ms([9, 22, 36, 36][leader % 4]);
-            assert!(
-                busy < round * 2 + interval / 2,
-                "a busy read takes {busy:?}, and a round {round:?}"
-            );
-            assert!(leading < round + interval / 2, "a busy read takes {leading:?} at the leader");
-        };
-        join(deletes, reads).await;
+fn delete() -> Request {
+    Request::Write(Command::Delete { key: key("key"), condition: Condition::Always })
+}
+
+/// Returns the leader, and the time of a read there, which is one round.
+async fn idle_round(cluster: &Arc<Cluster>, latency_us: u64) -> (usize, Duration) {
+    end_disk_stalls(cluster);
+    check::recovers(cluster).await;
+    cluster.network.set_conditions(Conditions { latency_us, ..Conditions::FAIR });
+    let leader = cluster.leader().expect("it has recovered");
+    (leader, median(cluster, &[leader], Duration::from_millis(30), read).await)
+}
+
+#[test]
+fn an_idle_followers_read_takes_one_round() {
+    run_on_sizes(&[(9, 2)], Settings::default(), async |cluster: Arc<Cluster>| {
+        let (leader, round) = idle_round(&cluster, 1000).await;
+        let idle = median(&cluster, &[(leader + 1) % 9], Duration::from_millis(30), read).await;
+        assert!(idle < round * 5 / 4, "an idle read takes {idle:?}, and a round {round:?}");
     });
 }
 
-#[cfg(feature = "flaws")]
 #[test]
-fn keeping_reads_for_the_rounds_of_writes_is_caught() {
-    let scenario = a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes;
-    super::fails_with(crate::Flaw::ReadWithWrites, "a busy read takes", scenario);
+fn under_load_requests_wait_only_for_the_rounds_that_are_out() {
+    let settings = Settings { pack_wait_ms: 0, ..Settings::default() };
+    run_on_sizes(&[(9, 2), (25, 3)], settings, async |cluster: Arc<Cluster>| {
+        let (ms, (leader, round)) = (Duration::from_millis, idle_round(&cluster, 2000).await);
+        let followers = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
+        let idle_write = median(&cluster, &followers, ms(30), delete).await;
+
+        let load = join_all((0..600).map(async |turn| {
+            cluster.sleep(ms(1) * turn * 2 / 3).await;
+            Client::prompt(&cluster).ask(leader, delete(), LIVE_LIMIT).await;
+        }));
+        let timed = [read, delete].map(|it| median(&cluster, &followers[..4], ms(4), it));
+        let (_, busy) = join(load, join_all(timed)).await;
+        println!("round {round:?}, an idle write {idle_write:?}, busy {busy:?}");
+        assert!(busy[0] < round * 3, "a busy read takes {:?}, and a round {round:?}", busy[0]);
+        assert!(busy[1] < idle_write + round * 2, "a busy write takes {:?}", busy[1]);
+    });
+}
+
+/// Any two followers stand still during each read, and others during the next.
+#[test]
+fn a_round_waits_for_no_follower_that_has_just_stalled() {
+    run_on_sizes(&[(9, 4)], Settings::default(), async |cluster: Arc<Cluster>| {
+        let (leader, round) = idle_round(&cluster, 1000).await;
+        let followers = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
+        let mut late = 0;
+        for _ in 0..40 {
+            let stalled = cluster.world.with_rng(|rng| rng.sample(followers.clone(), 2));
+            set_frozen(&cluster, &stalled, true);
+            let began = cluster.world.now();
+            Client::prompt(&cluster).retry(leader, read).await;
+            late += usize::from(cluster.world.now() - began > round * 10);
+            set_frozen(&cluster, &stalled, false);
+            cluster.sleep(Duration::from_millis(30)).await;
+        }
+        println!("{late} reads were late");
+        assert!(late < 5, "{late} reads of 40 took ten rounds");
+    });
 }
 
 /// With one message in flight, a lookup would wait for half of another's time too.

@@ -37,7 +37,7 @@ fn run_on_five<F: Future<Output = ()> + Send + 'static>(
 #[test]
 fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
     // With rarer pings, even an election of two rounds is too short a silence for anyone to notice.
-    run_on_five(Settings { ping_ms: 500, ..Settings::default() }, |cluster| async move {
+    run_on_five(Settings { ping_ms: 700, ..Settings::default() }, |cluster| async move {
         end_disk_stalls(&cluster);
         cluster.sleep(Duration::from_secs(3)).await;
         let leader = cluster.leader().expect("a leader");

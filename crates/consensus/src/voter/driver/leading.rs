@@ -1,16 +1,17 @@
 //! What only the leader does: batch proposals, answer reads, and change the membership when a
 //! server rejoins.
 //!
-//! A round of Raft costs a message to and from every voter, and a sync on each, however little it
-//! carries. So under load the rounds are [spaced out](super::spacing), and whatever arrives
-//! meanwhile shares the next one. Its entries are [staged](super::staging) first, for one round trip
-//! that needs no disk, and which the reads share.
+//! A round costs a message to and from every voter, and a sync on each, however little it carries. So only a
+//! few are out at once, and whatever arrives meanwhile shares the next. Rounds then grow as they get slower, and
+//! no timer has a part in that. See `journal/decisions/rounds-in-flight.md`.
+//!
+//! A round's entries are [staged](super::staging) first, for one round trip that needs no disk, and which the
+//! reads share.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
-use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::{RaftId, Step, server_of};
 use shardwright_core::model::meta::ClusterMeta;
@@ -26,7 +27,7 @@ use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
 use shardwright_runtime::settings::Settings;
 
 use super::confirmation::Confirmation;
-use super::spacing::{self, RoundSpacing};
+use super::spacing::Spacing;
 use super::staging::{Staged, Staging};
 use crate::voter::event::Proposal;
 use crate::voter::library::{RaftNode, membership_entry};
@@ -37,11 +38,6 @@ use crate::voter::watches::COMMIT_LEASE;
 /// While this many rounds of proposals are uncommitted, the next waits for one of them or for a
 /// tick.
 const ROUNDS_IN_FLIGHT: usize = 4;
-/// While there are few writes, the interval between rounds of reads is a tenth as long.
-const READ_INTERVAL_DIVISOR: u32 = 10;
-/// A round with this many writes is already cheap for each, so it does not wait for the interval.
-/// Otherwise the interval would cap the throughput of clients that wait for each answer.
-const FULL_ROUND_WRITES: usize = 200;
 /// A proposal is dropped while this much is uncommitted, or waiting to enter the log. Its proposer
 /// sends it again, as if the network had lost it.
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
@@ -55,7 +51,6 @@ pub(super) struct Leading {
     nonce: u64,
     proposals: VecDeque<Proposal>,
     proposal_bytes: u64,
-    proposal_writes: usize,
     /// While the log may not grow for lack of space, the proposals that have arrived since. Their
     /// proposers keep resending them, and this keeps the copies out of the log.
     held_back: Option<BTreeSet<Bytes>>,
@@ -66,8 +61,8 @@ pub(super) struct Leading {
     is_overdue: bool,
     rounds: VecDeque<Uncommitted>,
     window: Window,
-    write_spacing: RoundSpacing,
-    read_spacing: RoundSpacing,
+    write_spacing: Spacing,
+    read_spacing: Spacing,
     /// The commit index that everyone has been told.
     announced: u64,
     /// The followers that have reads waiting for puts, and until when each is told of every commit.
@@ -101,15 +96,14 @@ impl Leading {
             nonce: 0,
             proposals: VecDeque::new(),
             proposal_bytes: 0,
-            proposal_writes: 0,
             held_back: None,
             step: None,
             staging: Staging::default(),
             is_overdue: false,
             rounds: VecDeque::new(),
             window: Window::new(settings.uncommitted_bytes),
-            write_spacing: RoundSpacing::new(settings.round_interval_from_requests),
-            read_spacing: RoundSpacing::new(settings.round_interval_from_requests),
+            write_spacing: Spacing::default(),
+            read_spacing: Spacing::default(),
             announced: 0,
             eager: BTreeMap::new(),
             announced_to_eager: 0,
@@ -133,11 +127,7 @@ impl Leading {
             return;
         }
         self.proposal_bytes += cost(&proposal.data);
-        self.proposal_writes += proposal.writes;
         self.proposals.push_back(proposal);
-        if self.proposal_writes >= FULL_ROUND_WRITES {
-            self.write_spacing.skip();
-        }
     }
 
     pub(super) fn has_proposals(&self) -> bool {
@@ -148,7 +138,6 @@ impl Leading {
         self.proposals.clear();
         self.held_back = None;
         self.proposal_bytes = 0;
-        self.proposal_writes = 0;
     }
 
     pub(super) fn send_commits_to(&mut self, follower: ServerId, now: Moment) {
@@ -169,7 +158,7 @@ impl Leading {
         self.probed.clear();
     }
 
-    /// When [`Leading::flush`] must be called again, if anything is waiting for the round interval.
+    /// When [`Leading::flush`] must be called again, if anything is waiting for the link.
     pub(super) fn due(&self, confirmation: &Confirmation) -> Option<Moment> {
         let reads = self.read_spacing.next().filter(|_| confirmation.has_waiting());
         let writes = self.write_spacing.next().filter(|_| !self.proposals.is_empty());
@@ -223,12 +212,8 @@ impl Leading {
 
         // Records that nobody waits for go with the next round, or at the next tick.
         let is_awaited = || self.proposals.iter().any(|proposal| proposal.waiter.is_some());
-        if ticked && !may_append && !self.proposals.is_empty() {
-            tracing::debug!("proposals wait for the round interval");
-        }
         self.is_overdue = (self.is_overdue || ticked && may_append) && !self.proposals.is_empty();
-        let may_read =
-            self.read_spacing.allows(now) && (may_append || !Flaw::ReadWithWrites.is_planted());
+        let may_read = self.read_spacing.allows(now);
         let may_stage = may_append && confirmation.has_room() && !raft.is_transferring_leadership();
         let has_room = self.rounds.len() + self.staging.rounds() < ROUNDS_IN_FLIGHT;
         let mut staged = Staged::default();
@@ -236,7 +221,7 @@ impl Leading {
         let room_bytes = self.window.room_bytes(appended_bytes + self.staging.bytes());
         let allowance_bytes = allowance_bytes.min(room_bytes);
         if may_stage && allowance_bytes > 0 && (self.is_overdue || has_room && is_awaited()) {
-            staged = self.take_proposals(shared, allowance_bytes, now);
+            staged = self.take_proposals(shared, allowance_bytes);
         }
         staged.entries.extend(self.step.take_if(|_| may_stage).map(membership_entry));
         let entries: Vec<_> = staged.entries.iter().map(|entry| entry.data.clone()).collect();
@@ -248,16 +233,9 @@ impl Leading {
         {
             self.staging.push(confirmation, staged);
             followers.into_iter().for_each(|follower| raft.send_heartbeat(follower));
-            let reads = confirmation.unconfirmed_reads();
-            self.read_spacing.begin(now, reads, spacing::period(context) / READ_INTERVAL_DIVISOR);
-            if self.write_spacing.next().is_some() {
-                self.read_spacing.defer(now + spacing::read_period(context));
-            }
-            // A round of reads asks half of the voters, and one of writes sends all of them two messages.
-            let voters = context.identity.shape.servers();
-            self.read_spacing.extend(now, spacing::on_link(context, voters / 2));
+            self.read_spacing.begin(context, now, 1);
             if !entries.is_empty() {
-                self.write_spacing.extend(now, spacing::on_link(context, voters * 2));
+                self.write_spacing.begin(context, now, 2);
             }
         }
         // A lone voter confirms a round as soon as it begins.
@@ -275,7 +253,9 @@ impl Leading {
         commit: Commit,
         owed: &mut BTreeSet<ServerId>,
     ) {
-        answer_reads(confirmation, raft, commit, owed);
+        while let Some((LogEnd { index, term }, reads)) = confirmation.take_confirmed(raft) {
+            reads.into_iter().for_each(|read| read.reply(Reply::ReadIndex(Commit { index, term })));
+        }
         raft.set_claim(confirmation.claim());
         // Raft would drop the entries while it hands over, and the hand-over may yet fail.
         while !raft.is_transferring_leadership()
@@ -313,26 +293,21 @@ impl Leading {
     }
 
     /// Takes the oldest proposals for a round, until they amount to `bytes`.
-    fn take_proposals(&mut self, shared: &Shared, bytes: u64, now: Moment) -> Staged {
-        let mut entries = Vec::new();
-        let mut waiters = BTreeSet::new();
-        let mut writes = 0;
+    fn take_proposals(&mut self, shared: &Shared, bytes: u64) -> Staged {
+        let mut staged = Staged::default();
         let left_bytes = self.proposal_bytes.saturating_sub(bytes);
         while self.proposal_bytes > left_bytes
             && let Some(proposal) = self.proposals.pop_front()
         {
             self.proposal_bytes -= cost(&proposal.data);
-            entries.push(Entry { data: proposal.data, ..Entry::default() });
-            waiters.extend(proposal.waiter);
-            writes += proposal.writes;
+            staged.entries.push(Entry { data: proposal.data, ..Entry::default() });
+            staged.waiters.extend(proposal.waiter);
         }
         if shared.disk_budget.room() >= Room::Reserve {
-            entries.iter_mut().for_each(refuse_new_rows);
+            staged.entries.iter_mut().for_each(refuse_new_rows);
         }
-        self.proposal_writes -= writes;
         self.is_overdue = false;
-        self.write_spacing.begin(now, writes, spacing::period(&shared.context));
-        Staged { entries, waiters }
+        staged
     }
 
     /// Whether to drop an outgoing message. Raft follows every heartbeat that finds entries in
@@ -407,23 +382,6 @@ fn has_followers(shared: &Shared) -> bool {
     shared.context.identity.shape.faults() > 0
 }
 
-/// Answers the reads that have been confirmed. A server that is owed the latest commit index gets
-/// that as its read index, and so needs no second message.
-fn answer_reads(
-    confirmation: &mut Confirmation,
-    raft: &RaftNode,
-    latest: Commit,
-    owed: &mut BTreeSet<ServerId>,
-) {
-    while let Some((LogEnd { index, term }, reads)) = confirmation.take_confirmed(raft) {
-        let read_index = Commit { index, term };
-        for read in reads {
-            let commit = if owed.remove(&read.asker) { latest } else { read_index };
-            read.reply(Reply::ReadIndex(commit));
-        }
-    }
-}
-
 /// Makes a record's writes fail if they would add rows to the index. Gateways refuse such writes
 /// too, but they learn late that the voters are low on space.
 fn refuse_new_rows(entry: &mut Entry) {
@@ -461,8 +419,7 @@ mod tests {
             let raft = RaftNode::new(1, log, 0, 100);
             let mut leading = Leading::new(&Settings::default());
             for data in std::iter::repeat_n(data.clone(), 40) {
-                leading
-                    .propose(&raft, Proposal { data, undated_bytes: 0, waiter: None, writes: 1 });
+                leading.propose(&raft, Proposal { data, undated_bytes: 0, waiter: None });
             }
             leading.proposals.len()
         };

@@ -19,7 +19,7 @@ mod quorum;
 mod rationing;
 mod recovery;
 mod retention;
-pub(super) mod spacing;
+mod spacing;
 mod staging;
 mod tails;
 mod takeover;
@@ -168,7 +168,7 @@ impl Driver {
             pledge: Default::default(),
             history: History::new(context.clone(), backlog.lineage),
             leading: Leading::new(&context.settings),
-            confirmation: Confirmation::new(identity.shape, context.settings.read_spares as usize),
+            confirmation: Confirmation::new(identity.shape),
             polls: Polls::new(identity.shape, context.settings.read_spares as usize),
             pacing: Pacing::default(),
             retention: Retention::new(meta.applied),
@@ -366,7 +366,7 @@ impl Driver {
         self.leading.tick();
         self.persistence.tick();
         if let Some(followers) = self.confirmation.tick(&self.raft) {
-            tracing::debug!("a round of reads is late, so every voter is asked");
+            tracing::debug!("a round is late, so voters are asked again");
             followers.into_iter().for_each(|follower| self.raft.send_heartbeat(follower));
         }
         self.judge_room();

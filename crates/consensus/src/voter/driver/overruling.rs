@@ -59,7 +59,7 @@ impl Driver {
             && self.shared.disk_budget.room() != Room::None
         {
             let data = Bytes::from(Record::Overrule(overruled).encode());
-            let proposal = Proposal { undated_bytes: data.len(), data, waiter: None, writes: 0 };
+            let proposal = Proposal { undated_bytes: data.len(), data, waiter: None };
             self.leading.propose(&self.raft, proposal);
         }
     }

@@ -15,8 +15,8 @@ use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Notice, RaftMessage};
 
+use super::Driver;
 use super::election::{self, TICK};
-use super::{Driver, spacing};
 
 /// An append of this size takes 12 ms to reach 24 followers at 1 Gbit/s.
 const BULK_BYTES: usize = 64 << 10;
@@ -48,8 +48,7 @@ impl Oversight {
 
 impl Driver {
     pub(super) fn tick_oversight(&mut self, due: Moment) {
-        let context = &*self.shared.context;
-        let Context { env, identity, peers, settings, .. } = context;
+        let Context { env, identity, peers, settings, .. } = &*self.shared.context;
         let Oversight { usual, lateness, tenure, .. } = &mut self.oversight;
         lateness.tick(TICK, due, env.now());
         let is_on = peers.level() >= Format::V13
@@ -58,7 +57,6 @@ impl Driver {
         let timeout = TICK * self.raft.election_timeout() as u32;
         let syncs = TICK * 2 * self.persistence.sync_ticks() as u32;
         *usual = is_on.then(|| Usual {
-            round_interval: spacing::period(context),
             round_trip: peers.round_trip_to_majority(),
             added: syncs + timeout.saturating_sub(ELECTION_TIMEOUT),
             allowance: lateness.allowance(),
