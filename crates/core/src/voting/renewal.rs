@@ -90,7 +90,11 @@ impl Renewal {
         }
 
         let of = |id| &self.followers[&id];
-        let has_proved = |id| quorum.names(server_of(id)) || of(id).close_for > self.probation;
+        // One that is behind at this moment may have stalled, and would then miss the election.
+        let has_proved = |id| {
+            quorum.names(server_of(id))
+                || of(id).close_for > self.probation && of(id).behind_for.is_zero()
+        };
         // A name covers both incarnations in a swap, and the dead one is presumed to keep up at first.
         let has_answered = |id| raft.replica(id).is_some_and(|it| it.received > 0);
         let is_ready = |id| of(id).keeps_up && has_proved(id) && has_answered(id);

@@ -109,6 +109,16 @@ fn a_quorum_is_named_only_when_just_a_bare_majority_keeps_up() {
 }
 
 #[test]
+fn a_follower_that_keeps_up_for_a_moment_and_then_stalls_causes_no_election() {
+    let mut leader = Leader::of(5);
+    leader.renews(&[3, 4], |_| Sight::Present).unwrap();
+    let end = leader.raft.log.len() as u64 + 3;
+    let returned = leader.raft.replicas.iter_mut().find(|it| it.id == id(3)).unwrap();
+    (returned.matched, returned.received) = (end, end);
+    assert_eq!(leader.renews(&[3, 4], |_| Sight::Present), None);
+}
+
+#[test]
 fn only_a_follower_that_is_known_to_be_faulty_is_left_out_at_once() {
     for (sight, time) in [(Sight::Gone, TICK), (Sight::Missing, LAG), (Sight::Awaited, LAG)] {
         let sight_of = |voter| if voter == id(2) { sight } else { Sight::Present };
