@@ -28,9 +28,24 @@ There is a fourth fate beside stored, refused and called off: *unknowable*. The 
 
 Our first simulation did not repeat its runs: Tokio's `watch` wakes its waiters from eight queues, chosen at random. A tape now has one.
 
+## What it cost
+
+We meant it to be less code, and it is more: the machine, its types and its driver have about 1,000 lines, where the five paths had 620. Part of that is the call-off of copies. The front has 27 constants of time, down from 30.
+
+A request's processor time at the front, as a share of `f2a1a64e`'s. Three fronts served the same requests in turn, at a few hundred a second, on three cores of a busy machine. Each cell has the range of three runs.
+
+| request | before the machine | with it, and with the spool's files | the same, both with one thread |
+|---|---|---|---|
+| signed PUT of 4 KiB | 0.95 to 0.99 | 0.98 to 0.99 | 1.15 to 1.18 |
+| token's PUT of 64 KiB, on a new connection | 0.97 to 0.99 | 0.99 to 1.02 | 1.15 to 1.16 |
+| token's PUT of 1 MiB | 0.94 to 0.99 | 0.98 to 0.99 | 1.06 to 1.12 |
+| GET of 64 KiB | 0.86 to 0.88 | 0.88 to 0.90 | 1.11 to 1.12 |
+
+All but 4 points of the last column's excess were there before the machine. We did not trace them.
+
 ## What the simulation catches
 
-A seed has 60 writes to six keys, a spool of 1 MiB, and up to nine faults. It takes 7 ms. 10,000 seeds pass, after one [find](../bugs/data-loss/left-upload-waits-for-a-dead-attempt.md).
+A seed has 60 writes to six keys, a spool of 1 MiB, and up to nine faults. It takes 7 ms. 10,000 seeds of its first form passed, after one [find](../bugs/data-loss/left-upload-waits-for-a-dead-attempt.md).
 
 | planted flaw | first seed that shows it | symptom |
 |---|---|---|
@@ -39,4 +54,4 @@ A seed has 60 writes to six keys, a spool of 1 MiB, and up to nine faults. It ta
 | The reserve is taken before the turn | 50 | A write that fits the spool is lost. |
 | A stop does not wait for writes that are not sent yet | 0 | Writes are left behind. |
 
-The last stands for a bug that was in the loop that accepts connections. That loop, pipelining and TLS are outside the simulation, and only tests with real sockets cover them.
+The last stands for a bug that was in the loop that accepts connections, which the simulation lacks. It missed [a deadlock of playlists](../bugs/availability/idle-put-holds-its-key.md) that a tester found, since it then had only one playlist. Pipelining, TLS and the spool's files are outside it too, and only tests with real sockets cover them.
