@@ -230,5 +230,6 @@ None of these has a test that is expected to fail. [The searches](../runs/search
 | fronts | A run with 1,500 writers over HTTPS hung with either build, perhaps in the tester's own program. By reading, a form that has got 503 is not called off, since its credential and key are in its body. |
 | forms | The holder of a presigned PUT can test a guess of the value with `If-Match`. |
 | bills | A bucket's next owner goes on from its series, and a stop loses the counts since the last scrape. |
+| damage | Seen in 3 of 120 seeds of the simulator. Among three servers, a pack with changed dead bytes wins over the original, after the third has been repaired. By reading, their holder has pruned its upper layer before its audit, which leaves a tie. No live value changes. |
 | uploads | A CreateMultipartUpload that is repeated with its write id, after the upload has ended, gets an id with another secret. The upload is begun once, and the secret ends with it. |
 | applying | Deleting the bucket of 170,000 tokens stopped all writes for 1.3 to 1.6 s. |

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use shardwright_api::{Command, Condition, Key, Name, Service, Span};
 use shardwright_core::model::ids::Place;
 use shardwright_core::model::rows::Extent;
+use shardwright_core::model::seal::checksum;
 use shardwright_core::model::stored::Format;
 use shardwright_erasure::Code;
 use shardwright_node::Settings;
@@ -291,6 +292,9 @@ fn a_tie_over_dead_bytes_waits_for_the_servers_that_are_away() {
 }
 
 /// F servers miss a write, so its holders are just enough to decode it. One of those is then changed.
+///
+/// Among three, the rightly repaired share and the changed one may give a pack that has the checksum too.
+/// Once the upper layers are pruned that is a tie, so all shares may end up coding either pack.
 #[test]
 fn servers_that_missed_a_write_do_not_copy_a_change_to_its_dead_bytes() {
     run_on_sizes(&[(3, 8), (7, 6)], settings(), async |cluster: Arc<Cluster>| {
@@ -325,20 +329,30 @@ fn servers_that_missed_a_write_do_not_copy_a_change_to_its_dead_bytes() {
         };
         let held = Vec::from_iter((0..absent.start).map(|id| (row(id), Vec::from_iter(share(id)))));
         let fragments = code.decode(layout(&extent).padded_len(), &held).expect("K shares");
-        let right =
-            |id| code.encode_rows(&fragments, row(id).0..row(id).0 + 1, 0).shares[0][0].clone();
         let changed = forge(&cluster, &extent, 0);
+        let last = shape.servers() - 1;
+        let repaired = code.encode_rows(&fragments, row(last).0..row(last).0 + 1, 0).shares;
+        let pair = [(row(changed), Vec::from_iter(share(changed))), (row(last), repaired.concat())];
+        let rival = code.decode(fragments.len(), &pair).ok();
+        let rival = rival.filter(|rival| checksum(rival) == checksum(&fragments));
+        let packs = Vec::from_iter([fragments].into_iter().chain(rival));
+        let codes = |id, pack: &_| {
+            let coded = code.encode_rows(pack, row(id).0..row(id).0 + 1, 0);
+            share(id).as_ref() == Some(&coded.shares[0][0])
+        };
         for id in absent {
             cluster.server(id).holds -= 1;
             cluster.start(id);
         }
         for _ in 0..400 {
             cluster.sleep(Duration::from_millis(500)).await;
-            let differing =
-                Vec::from_iter(cluster.ids().filter(|&id| share(id) != Some(right(id))));
-            let spread = differing.iter().find(|&&id| id != changed && share(id).is_some());
+            let is_wrong = |id| share(id).is_some() && !packs.iter().any(|pack| codes(id, pack));
+            let spread = cluster.ids().find(|&id| id != changed && is_wrong(id));
             assert_eq!(spread, None, "altered: another server's share is wrong");
-            if differing.is_empty() {
+            if packs.iter().any(|pack| cluster.ids().all(|id| codes(id, pack))) {
+                for id in cluster.ids() {
+                    check::serves(&cluster, &[id]).await;
+                }
                 return;
             }
         }
