@@ -56,6 +56,20 @@ Its own processor time is 110 µs a value. To meet the aim, one request would ha
 
 The backup tests were also run with parts of one key, and with sorts that spill after 1,000 bytes. 152 of 155 passed. Two then exceeded their time, and one expects two keys' old versions to be written together.
 
+### Versions and heads
+
+`backup-sizes --playlists N` and `--buckets N` give the main job's shapes. These are single runs of the tests' build, with one server. All shared three busy cores, so the times are upper bounds.
+
+| shape | `run` | `restore` | `verify` | `base` | `prune` |
+|---|---|---|---|---|---|
+| 100 playlists of 2,000 versions | 40; 128 | 93; 125 | 1.8; 94 | 10; 113 | 9; 149 |
+| one of 13,000 | 1.7; 92 | 97; 83 | 0.2; 54 | 1; 73 | 1; 76 |
+| one of 130,000 | 19; 127 | stopped after 15 minutes | | | |
+| 200 heads of 3,000 buckets | 0.3; 52 | 6; 97 | 6; 85 | 3; 121 | 4; 87 |
+
+The aim is under 512 MiB at 100 playlists of 20,000, one of 130,000, and 2,000 heads, in under fifteen times the time of a tenth. **That has not been shown:** those runs were stopped for lack of time.
+One key's versions are written in turn, here at 135 a second. A hundred keys got 2,200 a second, so they do move together.
+
 ## What is left
 
 - A manifest lists its pages, at 150 bytes for 10,000 values, and several manifests are in memory at once. Near 10^10 values that list needs pages of its own.
