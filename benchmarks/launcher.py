@@ -359,9 +359,9 @@ class Cluster:
         """Runs a client command, such as `ls`, and returns its output."""
         return run(self.options.binary, *words, "--cluster", self.dir)
 
-    def start_bench(self, *words, through=None):
-        """Starts `shardwright bench`, against all servers or those in `through`. See `finish_bench`."""
-        endpoints = ",".join(self.url(id).removeprefix("http://") for id in through or self.ids)
+    def start_bench(self, *words, through=None, endpoints=()):
+        """Starts `shardwright bench`, against all servers, those in `through`, or other `endpoints`. See `finish_bench`."""
+        endpoints = ",".join(endpoints or [self.url(id).removeprefix("http://") for id in through or self.ids])
         keys = {"AWS_ACCESS_KEY_ID": self.file["access_key"], "AWS_SECRET_ACCESS_KEY": self.file["secret_key"]}
         keys |= {"AWS_CA_BUNDLE": self.file["ca"]} if self.file.get("ca") else {}
         command = [getattr(self.options, "generator", self.options.binary), "bench", "--endpoints", endpoints, *map(str, words), "--quiet"]

@@ -11,13 +11,15 @@ from pathlib import Path
 from launcher import Cluster
 from links import LinkedCluster
 
-FAULTS = ("none", "stall", "core", "steal", "link")
+FAULTS = ("none", "stall", "core", "steal", "starve", "link")
 # A stall lasts between these times, and so does the run that follows it.
 STALL_S, RUN_S = (0.15, 0.25), (0.3, 0.5)
 # A server with a quarter of a core runs for a quarter of each such period, on one core.
 CORE_PERIOD_S = 0.02
 # A host takes the processors for some time, and gives them back for some: 60% from a slow server, and 10% from the rest.
 STOLEN_S, SLOW_RUN_S, SOUND_RUN_S = (0.005, 0.025), (0.005, 0.015), (0.07, 0.2)
+# A starved server loses half.
+STARVED_RUN_S = STOLEN_S
 
 
 @dataclass
@@ -67,10 +69,11 @@ class Slowness:
         began, until = time.time(), time.monotonic() + self.spell_s
 
         def steal(id: int, until: float, draws: random.Random) -> None:
-            self.steal(id, until, draws, SLOW_RUN_S if id in servers else SOUND_RUN_S)
+            slow_run_s = SLOW_RUN_S if self.fault == "steal" else STARVED_RUN_S
+            self.steal(id, until, draws, slow_run_s if id in servers else SOUND_RUN_S)
 
-        slow = {"stall": self.stall, "core": self.ration_core, "steal": steal, "link": self.narrow_link}[self.fault]
-        struck = self.cluster.ids if self.fault == "steal" else servers
+        slow = {"stall": self.stall, "core": self.ration_core, "link": self.narrow_link}.get(self.fault, steal)
+        struck = self.cluster.ids if slow is steal else servers
         threads = [threading.Thread(target=slow, args=(id, until, random.Random(self.random.random()))) for id in struck]
         for thread in threads:
             thread.start()
