@@ -130,8 +130,8 @@ pub struct Settings {
 
     /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.
     pub pack_bytes: u64,
-    /// The longest that values wait for the gateway's previous pack to commit, so that they can
-    /// share the next. It falls to a tenth while the server keeps up with ease.
+    /// The longest that writes wait for others to share their batch, while earlier batches are in
+    /// flight.
     pub pack_wait_ms: u64,
     /// The most bytes of shares that a gateway has in flight.
     pub dispersal_bytes: u64,

@@ -1,5 +1,6 @@
 //! Deciding where shares go.
 //!
+//! - [`packing`] says when enough writes wait for another pack.
 //! - [`placement`] chooses the set that a gateway writes to.
 //! - [`health`] says which servers of that set can take shares. It uses each one's free space
 //!   ([`room`]), and whether it has found itself far slower than its peers ([`slowness`]).
@@ -16,6 +17,7 @@ pub mod domains;
 pub mod drives;
 pub mod faults;
 pub mod health;
+pub mod packing;
 pub mod placement;
 pub mod room;
 pub mod slowness;

@@ -1,9 +1,8 @@
 //! Joining the writes of one gateway's clients into one pack and one record.
 //!
-//! A pack costs two messages and a sync for every server of the set, whatever it holds. So the
-//! writes that arrive while one pack is being stored and ordered share the next. The next pack is
-//! sent when the first is done, when it is full, or after the *pack delay*, which grows with the
-//! server's own load up to `pack_wait_ms`. A lone write never waits.
+//! A pack costs two messages and a sync for every server of the set, whatever it holds. So the more
+//! batches are in flight, the [more writes](shardwright_core::policy::packing) the next one waits for,
+//! but never for longer than `pack_wait_ms`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,6 +12,7 @@ use parking_lot::Mutex;
 use shardwright_api::{Error, Receipt, Refusal, Result};
 use shardwright_core::maintenance::merging;
 use shardwright_core::model::ids::PackId;
+use shardwright_core::policy::packing;
 use shardwright_env::Class;
 use shardwright_runtime::budget::Reservation;
 use shardwright_runtime::errors;
@@ -36,7 +36,8 @@ pub(super) struct GroupCommit {
     /// The class of its packs in the link queue.
     class: Class,
     waiting: Mutex<Queue>,
-    arrived: Notify,
+    /// A write has arrived, or a batch has ended.
+    changed: Notify,
 }
 
 #[derive(Default)]
@@ -44,6 +45,7 @@ struct Queue {
     writes: VecDeque<QueuedWrite>,
     /// The total size of their values.
     bytes: usize,
+    batches_in_flight: usize,
 }
 
 struct QueuedWrite {
@@ -60,7 +62,9 @@ impl Queue {
         self.writes.push_back(write);
     }
 
+    /// Takes the writes of a new batch.
     fn take(&mut self, count: usize) -> Vec<QueuedWrite> {
+        self.batches_in_flight += 1;
         let taken = self.writes.drain(..count);
         taken.inspect(|write| self.bytes -= write.pending.value.len()).collect()
     }
@@ -77,15 +81,15 @@ impl Queue {
         });
     }
 
-    /// Whether the waiting writes fill a pack.
-    fn is_filled(&self, pack_bytes: usize) -> bool {
-        self.writes.len() >= MAX_WRITES || self.bytes >= pack_bytes
+    fn is_due(&self, pack_bytes: usize) -> bool {
+        let is_filled = self.writes.len() >= MAX_WRITES || self.bytes >= pack_bytes;
+        is_filled || packing::is_enough(self.writes.len(), self.bytes, self.batches_in_flight)
     }
 }
 
 impl GroupCommit {
     pub(super) fn new(class: Class) -> GroupCommit {
-        GroupCommit { class, waiting: Mutex::default(), arrived: Notify::new() }
+        GroupCommit { class, waiting: Mutex::default(), changed: Notify::new() }
     }
 
     /// Performs a write, in one batch with whichever others are waiting.
@@ -97,7 +101,7 @@ impl GroupCommit {
     ) -> Result<Committed> {
         let (client, committed) = oneshot::channel();
         self.waiting.lock().push(QueuedWrite { pending, client, _memory: memory, permit });
-        self.arrived.notify_one();
+        self.changed.notify_one();
         committed.await.unwrap_or_else(|_| Err(errors::stopping()))
     }
 
@@ -113,16 +117,16 @@ impl GroupCommit {
         (count, lens.take(count).sum())
     }
 
-    /// Returns once the waiting writes fill a pack.
-    async fn filled(&self, gateway: &Gateway) {
+    /// Returns once the waiting writes fill a pack, or are enough for another batch.
+    async fn due(&self, gateway: &Gateway) {
         let pack_bytes = gateway.context.settings.pack_bytes as usize;
-        let is_filled = || self.waiting.lock().is_filled(pack_bytes);
+        let is_due = || self.waiting.lock().is_due(pack_bytes);
         loop {
-            while !is_filled() {
-                self.arrived.notified().await;
+            while !is_due() {
+                self.changed.notified().await;
             }
             self.waiting.lock().drop_abandoned();
-            if is_filled() {
+            if is_due() {
                 return;
             }
         }
@@ -136,25 +140,19 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
     let longest_wait = Duration::from_millis(gateway.context.settings.pack_wait_ms);
     loop {
         let (count @ 1.., bytes) = group.next_size(&gateway) else {
-            group.arrived.notified().await;
+            group.changed.notified().await;
             continue;
         };
         let window = if bytes > 0 { Some(gateway.enter_window(bytes).await) } else { None };
         let writes = group.waiting.lock().take(count);
-        let (done, is_done) = oneshot::channel::<()>();
-        let (committing, class) = (gateway.clone(), group.class);
+        let committing = gateway.clone();
         env.spawn(async move {
-            flush_group(&committing, writes, class, window).await;
-            drop(done);
+            let group = which(&committing);
+            flush_group(&committing, writes, group.class, window).await;
+            group.waiting.lock().batches_in_flight -= 1;
+            group.changed.notify_one();
         });
-        let next_is_due = async {
-            tokio::select! {
-                biased;
-                _ = is_done => {}
-                () = group.filled(&gateway) => {}
-            }
-        };
-        env.timeout(env.batching_time(longest_wait), next_is_due).await;
+        env.timeout(longest_wait, group.due(&gateway)).await;
     }
 }
 
