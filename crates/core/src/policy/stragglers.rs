@@ -2,8 +2,8 @@
 //!
 //! Waits count from the moment when a majority has answered. So a set that is slow all over has no
 //! stragglers, and nor has a gateway whose own link is full. Further layers buy time with bytes. Their
-//! price follows the time that the majority takes, so it rises as links, disks or processors fill.
-//! See `journal/decisions/levels-by-lateness.md`.
+//! price follows the time that the majority takes beyond its distance, so it rises as links, disks or
+//! processors fill. See `journal/decisions/levels-by-lateness.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +17,6 @@ use crate::model::ids::Place;
 const MEMORY_PACKS: u32 = 32;
 /// Twice the bytes must save this many times what the majority takes.
 const PRICE_IN_MAJORITIES: u32 = 8;
-/// And this many times the shortest wait for stragglers.
-const LEAST_PRICE_IN_WAITS: u32 = 3;
 /// Bytes grow dearer once the gateway's link is this full, and at that none are worth their price.
 const DEAR_LINK: f64 = 0.5;
 const FULL_LINK: f64 = 0.75;
@@ -36,7 +34,7 @@ pub struct Stragglers {
     last_watch: Watch,
     /// By level, the average wait until no more than that many servers lacked a pack.
     usual_waits: Vec<Duration>,
-    /// The average time from sending a pack until a majority had answered.
+    /// The average time for which a majority's answers were overdue.
     usual_majority: Duration,
     /// When the link was last noted, and for how long it had been busy by then.
     link_noted: (Duration, Duration),
@@ -57,11 +55,11 @@ struct Awaited {
 }
 
 impl Stragglers {
-    /// A record in which nobody has been late. Nobody counts as a straggler before `shortest_wait`.
+    /// A record in which nobody has been late. The price of bytes begins at `shortest_wait`.
     pub fn new(shape: Shape, shortest_wait: Duration) -> Stragglers {
         Stragglers {
             shape,
-            least_price: shortest_wait * LEAST_PRICE_IN_WAITS,
+            least_price: shortest_wait,
             awaited: BTreeMap::new(),
             last_watch: Watch::default(),
             usual_waits: vec![Duration::ZERO; shape.threshold()],
@@ -83,12 +81,12 @@ impl Stragglers {
         self.link_use > DEAR_LINK
     }
 
-    /// Notes that a majority has just answered a pack that was sent at `sent_at`.
-    pub fn begin(&mut self, now: Duration, sent_at: Duration, dispersal: &Dispersal) -> Watch {
+    /// Notes that a majority has just answered a pack. With no work and no queue, it would have at `due_at`.
+    pub fn begin(&mut self, now: Duration, due_at: Duration, dispersal: &Dispersal) -> Watch {
         assert!(dispersal.has_majority(), "at most F servers lack the pack");
         let averages = self.usual_waits.iter_mut().chain([&mut self.usual_majority]);
         averages.for_each(|average| *average -= *average / MEMORY_PACKS);
-        self.usual_majority += now.saturating_sub(sent_at) / MEMORY_PACKS;
+        self.usual_majority += now.saturating_sub(due_at) / MEMORY_PACKS;
         self.last_watch.0 += 1;
         let (absent, silent) = (dispersal.left_out().count(), dispersal.unheard().collect());
         self.awaited.insert(self.last_watch, Awaited { since: now, absent, silent });
@@ -115,10 +113,12 @@ impl Stragglers {
         waits.for_each(|wait| *wait += now.saturating_sub(since) / MEMORY_PACKS);
     }
 
-    /// The wait that is as bad as sending twice the bytes.
-    pub fn price(&self) -> Duration {
+    /// The wait that is as bad as sending twice the bytes, if shares grow by this part. A link that is idle
+    /// now has room for a little more, but perhaps not for several times as much.
+    pub fn price(&self, growth: f64) -> Duration {
         let room = (FULL_LINK - self.link_use) / (FULL_LINK - DEAR_LINK);
-        let price = self.least_price.max(self.usual_majority * PRICE_IN_MAJORITIES);
+        let price =
+            self.least_price.mul_f64(1.0 + growth).max(self.usual_majority * PRICE_IN_MAJORITIES);
         price.div_f64(room.clamp(1.0 / DEAREST, 1.0))
     }
 
@@ -133,7 +133,8 @@ impl Stragglers {
         owed.sort_unstable_by(|one, other| other.cmp(one));
         let cost = |&level: &_| {
             let wait = owed[usize::from(level)].max(self.usual_waits[usize::from(level)]);
-            wait.saturating_add(self.price().mul_f64(dispersal.growth_to(level)))
+            let growth = dispersal.growth_to(level);
+            wait.saturating_add(self.price(growth).mul_f64(growth))
         };
         let best = (dispersal.level()..=self.shape.faults()).min_by_key(cost);
         dispersal.raise(best.unwrap_or_default());
@@ -185,7 +186,7 @@ mod tests {
     fn holders_are_allowed_for_while_they_owe_an_answer_for_long_enough() {
         let mut stragglers = calm();
         let watch = send(&mut stragglers, 0, 5, 2);
-        assert_eq!([3, 20, 30, 900].map(|at_ms| level(&stragglers, 0, at_ms)), [1, 1, 5, 5]);
+        assert_eq!([3, 12, 15, 900].map(|at_ms| level(&stragglers, 0, at_ms)), [1, 1, 5, 5]);
         (0..2).for_each(|at| stragglers.answered(ms(40), watch, Place(at)));
         assert_eq!(level(&stragglers, 0, 40), 3);
         (2..5).for_each(|at| stragglers.answered(ms(40), watch, Place(at)));

@@ -21,14 +21,14 @@ pub(super) struct Awaited {
 }
 
 impl Awaited {
-    /// Begins when a majority has answered what was sent at `sent_at`.
+    /// Begins when a majority has answered, which its distance alone would have allowed at `due_at`.
     pub(super) fn new(
         env: &Env,
         stragglers: &Arc<Mutex<Stragglers>>,
-        sent_at: Moment,
+        due_at: Moment,
         dispersal: &Dispersal,
     ) -> Awaited {
-        let watch = stragglers.lock().begin(env.now(), sent_at, dispersal);
+        let watch = stragglers.lock().begin(env.now(), due_at, dispersal);
         Awaited { env: env.clone(), stragglers: stragglers.clone(), watch }
     }
 
