@@ -1,11 +1,11 @@
 //! The order in which jobs run.
 //!
-//! While the queue is short, that is the order of their arrival, which makes for the largest batches.
+//! While the queue is short, that is mostly the order of their arrival, which makes for the largest batches.
 //! But a request passes through the queues of servers a dozen times, and its client's connection
 //! only twice. So when the queue is long, the connections do most of the waiting.
 //!
-//! Pings and Raft's messages wait least, since a server whose pings are late is taken for down, and
-//! that makes more work.
+//! Pings and Raft's messages wait least, since every request waits for a round, and a server whose pings
+//! are late is taken for down.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 const FAIR_WAIT: Duration = Duration::from_micros(500);
 /// Those then wait at most this many times as long.
 const WAIT_FACTOR: u32 = 8;
-/// An urgent task waits for at most this many of the server's others. It waits at all so that it finds a batch.
+/// An urgent task passes all others, unless one of those has waited this long.
+const LONG_WAIT: Duration = Duration::from_millis(4);
+/// It then waits for at most this many of them, and so finds a batch.
 const URGENT_PLACE: u64 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,7 +65,9 @@ impl<J> Queue<J> {
     pub fn pop(&mut self, now: Instant) -> Option<(Instant, J)> {
         let is_own = goes_first(wait(&self.own, now), wait(&self.clients, now));
         let others = if is_own { &mut self.own } else { &mut self.clients };
-        let is_due = |(_, (turns, _)): &(_, (u64, J))| self.turns >= turns + URGENT_PLACE;
+        let is_short = wait(others, now) < Some(LONG_WAIT);
+        let is_due =
+            |(_, (turns, _)): &(_, (u64, J))| is_short || self.turns >= turns + URGENT_PLACE;
         if self.urgent.front().is_some_and(is_due)
             || goes_first(wait(&self.urgent, now), wait(others, now))
         {
@@ -100,15 +104,16 @@ mod tests {
     }
 
     #[test]
-    fn an_urgent_job_waits_for_a_batch_of_short_jobs_but_not_of_long_ones() {
-        let passed_by = |job_us: u64| {
+    fn an_urgent_job_passes_a_short_queue_and_in_a_long_one_waits_only_for_a_batch_of_short_jobs() {
+        let passed_by = |(waited_us, job_us): (u64, u64)| {
             let (mut queue, began) = (Queue::new(), Instant::now());
+            let at = |us| began + Duration::from_micros(waited_us + us);
             (0..1000).for_each(|_| queue.push(began, Urgency::Usual, false));
-            queue.push(began + Duration::from_micros(1), Urgency::Urgent, true);
-            (0..)
-                .find(|turn| queue.pop(began + Duration::from_micros(1 + turn * job_us)).unwrap().1)
+            queue.push(at(0), Urgency::Urgent, true);
+            (0..).find(|turn| queue.pop(at(turn * job_us)).unwrap().1)
         };
-        assert_eq!([1, 100, 10_000].map(passed_by), [Some(32), Some(6), Some(1)]);
+        let queues = [(1, 1), (3900, 100), (4000, 1), (4000, 100), (4000, 10_000)];
+        assert_eq!(queues.map(passed_by), [0, 0, 32, 12, 1].map(Some));
     }
 
     #[test]

@@ -11,8 +11,8 @@ use crate::crew::{Job, ROLE, Role, State, call_for_help};
 use crate::queue::Urgency;
 use crate::{DISK_URGENCY, Shared};
 
-/// While there are jobs, sockets and timers are looked at this many times within the patience.
-const POLLS: u32 = 4;
+/// While there are jobs, sockets and timers are looked at this often.
+const POLL_INTERVAL: Duration = Duration::from_micros(250);
 /// A shorter rest would be one more wake-up, for nothing.
 const SHORTEST_REST: Duration = Duration::from_micros(200);
 /// The watchdog stands in once sockets, timers or urgent jobs have waited this long.
@@ -25,7 +25,7 @@ pub(crate) fn run(shared: &Shared) -> ! {
     let mut now = Instant::now();
     loop {
         state.turned_at = state.turned_at.max(now);
-        let is_poll_due = now > state.polled_at + state.usual_patience / POLLS;
+        let is_poll_due = now > state.polled_at + POLL_INTERVAL;
         if !state.is_polled && (state.queue.is_empty() || is_poll_due) {
             rest(&mut state, now);
             let may_wait = state.queue.is_empty();
