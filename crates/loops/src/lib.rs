@@ -10,10 +10,11 @@
 //! - `queue` orders the jobs, and `crew` has the rules for waking threads.
 //! - `worker` is the loop, and `watchdog` calls for another thread when it is stuck.
 //! - `forecast` tells which disk work is so short that a loop had better do it itself.
-//! - `appetite` tells whether the server can do with fewer threads, and `lateness` how long its tasks wait.
+//! - `appetite` tells whether the server can do with fewer threads, `crowding` whether the machine needs that, and `lateness` how long its tasks wait.
 
 mod appetite;
 mod crew;
+mod crowding;
 mod forecast;
 mod lateness;
 mod queue;
@@ -38,6 +39,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use self::appetite::{Appetite, cpu_time};
 use self::crew::{Crew, Job};
+use self::crowding::Crowding;
 use self::forecast::Forecast;
 use self::lateness::Lateness;
 use self::queue::Urgency;
@@ -60,6 +62,8 @@ struct Shared {
     reactor: Runtime,
     forecast: Forecast,
     appetite: Mutex<Appetite>,
+    /// It is measured only while thrift is asked for.
+    crowding: Mutex<Option<Crowding>>,
     lateness: OnceLock<Arc<Lateness>>,
 }
 
@@ -73,8 +77,10 @@ impl Loops {
         };
         let mut reactor = Builder::new_current_thread();
         reactor.enable_all().thread_name("disk").on_thread_park(hook()).on_thread_unpark(hook());
-        let (reactor, (forecast, appetite, lateness)) = (reactor.build()?, Default::default());
-        let loops = Loops(Arc::new(Shared { crew, reactor, forecast, appetite, lateness }));
+        let (reactor, (forecast, appetite, crowding, lateness)) =
+            (reactor.build()?, Default::default());
+        let loops =
+            Loops(Arc::new(Shared { crew, reactor, forecast, appetite, crowding, lateness }));
         let start = |name: &str, run: fn(&Shared) -> !| {
             let loops = loops.clone();
             thread::Builder::new().name(name.into()).spawn(move || {
@@ -109,7 +115,14 @@ impl Loops {
         let used = cpu_time(ClockId::ProcessCPUTime);
         let most = self.0.appetite.lock().most_thrift(Instant::now(), used);
         let degree = degree.min(most * degree.max(1.0));
-        self.0.crew.state.lock().set_thrift(degree);
+        let mut measured = self.0.crowding.lock();
+        let mut crowding = measured.take().unwrap_or_else(Crowding::new);
+        let (patience, rest) = (crowding.need_of_patience(), crowding.need_of_rest());
+        self.0.crew.state.lock().set_thrift(degree * patience, degree.min(1.0) * rest);
+        if degree > 0.0 {
+            crowding.measure();
+            *measured = Some(crowding);
+        }
     }
 
     /// How late work has made timers in the last seconds, on average. The first call begins to measure that.
