@@ -1,7 +1,7 @@
 # Fewer threads and wake-ups while processors are scarce
 
 **What holds now.** A *thrifty* server calls a further thread only when a job has waited 4 ms, or [up to 10 while processors are scarce](cost-in-the-bursts.md#each-switch-by-itself), and with nothing to do it looks at its sockets once a millisecond. Thrift grows with the machine's
-[CPU pressure](beat.md#following-the-load), the size of the set and the rate of writes, and ends for a server that needs two cores. At any load, disk work that only computes stays on the loop for up to 2 ms.
+[CPU pressure](beat.md#following-the-load), the size of the set and the rate of writes, and ends for a server that needs two cores, or [on a machine that is half idle](packs-in-flight.md#thrift). At any load, disk work that only computes stays on the loop for up to 2 ms.
 
 ## The problem
 

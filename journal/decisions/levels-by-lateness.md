@@ -1,7 +1,7 @@
 # A pack's level follows its holders' lateness
 
 **What holds now.** A pack's slack is one, where it was two. A gateway times the answers that come after a pack's majority, and begins its next packs at the level for which the expected wait and the price of the bytes are least (`core/src/policy/stragglers.rs`).
-Once the [hedge budget](hedge-budget.md) is spent, a late pack waits for that price too, and no longer always for 400 ms.
+Once the [hedge budget](hedge-budget.md) is spent, a late pack waits for that price too, and no longer always for 400 ms. [The price has since fallen](packs-in-flight.md#the-last-holders) where the majority is quick.
 
 ## The problem
 
