@@ -1,6 +1,8 @@
 # One rule for batches
 
-**What holds now.** A gateway's wait for a fuller pack and the leader's round interval both follow how late that server's own timers are, without [the time that its host takes](#stolen-time-does-not-count). Up to 1.4 ms they are a tenth of `pack_wait_ms` and `round_interval_ms`, and from 2.2 ms all of them.
+**What holds now.** [Packs](packs-in-flight.md) and [rounds](rounds-in-flight.md) follow what is in flight, and timers' lateness is no longer measured.
+
+**The rule was this.** A gateway's wait for a fuller pack and the leader's round interval both follow how late that server's own timers are, without [the time that its host takes](#stolen-time-does-not-count). Up to 1.4 ms they are a tenth of `pack_wait_ms` and `round_interval_ms`, and from 2.2 ms all of them.
 The leader may have four rounds in flight, where it had two. The machine's CPU pressure and thrift no longer have a part in it.
 
 ## The problem

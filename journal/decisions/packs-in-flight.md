@@ -5,7 +5,7 @@ A set whose majority answers quickly allows for a few more stalling holders. Thr
 
 ## The problem
 
-On separate machines at 379 MB/s, servers were 59% idle and a PUT took 76 ms, where 15 would do. Its cover took 21 ms, and about 6 went to its body and the wait for a pack. [The leader's rounds](beat.md) had the rest.
+On separate machines at 379 MB/s, servers were 59% idle and a PUT took 76 ms, where 15 would do. Its cover took 21 ms, and about 6 went to its body and the wait for a pack. [The leader's rounds](rounds-in-flight.md) had the rest.
 
 `benchmarks/write-stages --fault starve` shows that on one machine. All 25 servers stand still for a tenth of their time, 5 to 25 ms at once, and three for half of it. They are 2 ms apart.
 [A patch](../patches/packs-tried.patch) has a switch for each try below, and times each stage. *12 cores* are a part of a crowded machine, and *32 cores* a whole one. All data was on tmpfs. **Each cell is one run of 6 to 10 s.**

@@ -5,7 +5,6 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod batching;
 mod cpu_pressure;
 mod disk;
 mod link_queue;

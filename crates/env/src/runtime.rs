@@ -58,11 +58,6 @@ pub trait Runtime: Send + Sync + 'static {
 
     /// Makes do with fewer threads and wake-ups, by a degree from 0 to 3. Tasks may wait 3 ms for each.
     fn set_thrift(&self, _degree: f64) {}
-
-    /// How late this server's timers have been in the last seconds, on average, without what a host has taken.
-    fn lateness(&self) -> Duration {
-        Duration::ZERO
-    }
 }
 
 /// A handle on the [`Runtime`], with the conveniences that a trait object cannot have.
@@ -81,12 +76,6 @@ impl Env {
     /// Wraps a runtime.
     pub fn new(runtime: impl Runtime) -> Env {
         Env(Arc::new(runtime))
-    }
-
-    /// How long to gather requests into a batch: from a tenth of `longest` while this server keeps up
-    /// with ease, to all of it while its tasks wait for their turn.
-    pub fn batching_time(&self, longest: Duration) -> Duration {
-        crate::batching::batching_time(longest, self.lateness())
     }
 
     /// Runs a task until it ends or the process does.

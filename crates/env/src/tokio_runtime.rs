@@ -88,10 +88,6 @@ impl Runtime for TokioRuntime {
         self.loops.iter().for_each(|loops| loops.set_thrift(degree));
     }
 
-    fn lateness(&self) -> Duration {
-        self.loops.as_ref().map_or(Duration::ZERO, Loops::lateness)
-    }
-
     fn cpu_wait(&self) -> Option<Duration> {
         parse_total_wait(&fs::read_to_string("/proc/pressure/cpu").ok()?)
     }

@@ -10,13 +10,12 @@
 //! - `queue` orders the jobs, and `crew` has the rules for waking threads.
 //! - `worker` is the loop, and `watchdog` calls for another thread when it is stuck.
 //! - `forecast` tells which disk work is so short that a loop had better do it itself.
-//! - `appetite` tells whether the server can do with fewer threads, `crowding` whether the machine needs that, and `lateness` how long its tasks wait.
+//! - `appetite` tells whether the server can do with fewer threads, and `crowding` whether the machine needs that.
 
 mod appetite;
 mod crew;
 mod crowding;
 mod forecast;
-mod lateness;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -28,9 +27,9 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::num::NonZero;
 use std::pin::Pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use async_task::Task;
 use parking_lot::Mutex;
@@ -41,7 +40,6 @@ use self::appetite::{Appetite, cpu_time};
 use self::crew::{Crew, Job};
 use self::crowding::Crowding;
 use self::forecast::Forecast;
-use self::lateness::Lateness;
 use self::queue::Urgency;
 
 type Hosted<T> = Pin<Box<dyn Future<Output = T> + Send>>;
@@ -64,7 +62,6 @@ struct Shared {
     appetite: Mutex<Appetite>,
     /// It is measured only while thrift is asked for.
     crowding: Mutex<Option<Crowding>>,
-    lateness: OnceLock<Arc<Lateness>>,
 }
 
 impl Loops {
@@ -77,10 +74,8 @@ impl Loops {
         };
         let mut reactor = Builder::new_current_thread();
         reactor.enable_all().thread_name("disk").on_thread_park(hook()).on_thread_unpark(hook());
-        let (reactor, (forecast, appetite, crowding, lateness)) =
-            (reactor.build()?, Default::default());
-        let loops =
-            Loops(Arc::new(Shared { crew, reactor, forecast, appetite, crowding, lateness }));
+        let (reactor, (forecast, appetite, crowding)) = (reactor.build()?, Default::default());
+        let loops = Loops(Arc::new(Shared { crew, reactor, forecast, appetite, crowding }));
         let start = |name: &str, run: fn(&Shared) -> !| {
             let loops = loops.clone();
             thread::Builder::new().name(name.into()).spawn(move || {
@@ -123,16 +118,6 @@ impl Loops {
             crowding.measure();
             *measured = Some(crowding);
         }
-    }
-
-    /// How late work has made timers in the last seconds, on average. The first call begins to measure that.
-    pub fn lateness(&self) -> Duration {
-        let begin = || {
-            let lateness = Arc::<Lateness>::default();
-            self.spawn(lateness.clone().watch());
-            lateness
-        };
-        self.0.lateness.get_or_init(begin).get()
     }
 
     /// Runs a task until it ends.

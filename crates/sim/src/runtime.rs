@@ -146,11 +146,6 @@ impl Runtime for ServerRuntime {
         self.world.with_rng(SimRng::bits)
     }
 
-    /// Servers report different lateness, so that a run has both short and long batching delays.
-    fn lateness(&self) -> Duration {
-        Duration::from_micros([1530, 1870, 3000, 3000][self.server % 4])
-    }
-
     fn cpu_wait(&self) -> Option<Duration> {
         let percent = [None, Some(30), Some(100), Some(100)][self.server % 4];
         percent.map(|percent| self.now() * percent / 100)

@@ -2,7 +2,7 @@
 //!
 //! Batches in flight pile up as writes come faster, or take longer. Each new one must bring work in
 //! proportion to them. So batches grow with the square root of the load, and a lone write never waits.
-//! See `journal/decisions/batching.md`.
+//! See `journal/decisions/packs-in-flight.md`.
 
 /// A batch needs this many writes for each that is in flight.
 const WRITES_PER_BATCH_IN_FLIGHT: usize = 3;

@@ -138,8 +138,6 @@ impl Snapshot {
             let help = "The part of the last seconds in which a task waited for a processor.";
             self.gauges("cpu_pressure", help, [], [([], pressure)]);
         }
-        let help = "How late its timers have been in the last seconds. Batches grow with this.";
-        self.gauges("lateness_seconds", help, [], [([], context.env.lateness().as_secs_f64())]);
         self.flag("slow", "Whether it is far slower than its peers.", me.slow);
         self.flag("disk_full", "Whether it refuses new shares for lack of space.", me.full);
         self.flag("index_full", "Whether it is a voter with no room for more keys.", me.index_full);
