@@ -9,12 +9,14 @@ use shardwright_client::Status;
 use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Value, Values, random};
 
 /// Values that reach a server while it has a pack in flight all wait, and share the next pack.
-const SHARED_PACKS: (&str, usize) = ("pack_wait_ms", 1000);
-const EAGER: [(&str, usize); 3] =
-    [SHARED_PACKS, ("compaction_idle_ms", 0), ("compaction_slack_bytes", 0)];
+const SHARED_PACKS: [(&str, usize); 2] =
+    [("pack_wait_ms", 1000), ("writes_per_batch_in_flight", 1000)];
+const EAGER: [(&str, usize); 4] =
+    [SHARED_PACKS[0], SHARED_PACKS[1], ("compaction_idle_ms", 0), ("compaction_slack_bytes", 0)];
 /// These settings are scaled down with the data, since the defaults suit gigabytes.
-const SMALL: [(&str, usize); 6] = [
-    SHARED_PACKS,
+const SMALL: [(&str, usize); 7] = [
+    SHARED_PACKS[0],
+    SHARED_PACKS[1],
     UNCACHED[0],
     UNCACHED[1],
     ("compaction_slack_bytes", 16 * KIB),
@@ -155,7 +157,8 @@ async fn a_full_cluster_recovers_when_scattered_values_are_deleted() {
 
 #[tokio::test]
 async fn values_that_would_fill_the_largest_pack_leave_room_for_its_table_of_contents() {
-    let cluster = Cluster::tuned(3, &[SHARED_PACKS, ("pack_bytes", 8 * MIB)]).await;
+    let cluster =
+        Cluster::tuned(3, &[SHARED_PACKS[0], SHARED_PACKS[1], ("pack_bytes", 8 * MIB)]).await;
     let values = Values::write(&cluster.client_of(&[0]), repeat_n(512 * KIB, 256)).await;
     values.check(&cluster.client()).await;
 }

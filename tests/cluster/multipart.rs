@@ -82,7 +82,12 @@ async fn an_upload_outlives_every_server_that_took_a_part_and_completes_once() {
 
 #[tokio::test]
 async fn pending_parts_are_compacted_out_of_packs_whose_other_values_have_died() {
-    let eager = [("pack_wait_ms", 1000), ("compaction_idle_ms", 0), ("compaction_slack_bytes", 0)];
+    let eager = [
+        ("pack_wait_ms", 1000),
+        ("writes_per_batch_in_flight", 1000),
+        ("compaction_idle_ms", 0),
+        ("compaction_slack_bytes", 0),
+    ];
     let mut cluster = Cluster::tuned(3, &[&UNCACHED[..], &eager].concat()).await;
     let (client, keys) = (cluster.client_of(&[0]), (0..40).map(|number| format!("{KEY}/{number}")));
     let keys: Vec<_> = keys.collect();

@@ -14,8 +14,12 @@ use crate::harness::{BUCKET, Cluster, KIB, MIB, Shim, Value, Values, eventually,
 const DISK_BYTES: usize = 48 * MIB;
 const VALUE_BYTES: usize = 32 * KIB;
 /// The values that reach one server together share a pack, and sparse packs are rewritten at once.
-const EAGER: [(&str, usize); 3] =
-    [("pack_wait_ms", 1000), ("compaction_idle_ms", 0), ("compaction_slack_bytes", 0)];
+const EAGER: [(&str, usize); 4] = [
+    ("pack_wait_ms", 1000),
+    ("writes_per_batch_in_flight", 1000),
+    ("compaction_idle_ms", 0),
+    ("compaction_slack_bytes", 0),
+];
 /// Every pack is due to be merged.
 const MERGING: (&str, usize) = ("merge_after_ms", 0);
 /// The values under each of these prefixes have a lifetime of their own.

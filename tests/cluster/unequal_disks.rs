@@ -15,8 +15,12 @@ use crate::harness::{
 
 const VALUE_BYTES: usize = 64 * KIB;
 /// The values that reach one server together share a pack, and sparse packs are rewritten at once.
-const EAGER: [(&str, usize); 3] =
-    [("pack_wait_ms", 1000), ("compaction_idle_ms", 0), ("compaction_slack_bytes", 0)];
+const EAGER: [(&str, usize); 4] = [
+    ("pack_wait_ms", 1000),
+    ("writes_per_batch_in_flight", 1000),
+    ("compaction_idle_ms", 0),
+    ("compaction_slack_bytes", 0),
+];
 
 /// A set in which F servers have two thirds of `large_bytes`, and the ids of those servers.
 async fn unequal_set(servers: usize, large_bytes: usize) -> (Cluster, Vec<usize>) {

@@ -133,6 +133,8 @@ pub struct Settings {
     /// The longest that writes wait for others to share their batch, while earlier batches are in
     /// flight.
     pub pack_wait_ms: u64,
+    /// How many writes a batch waits for, for each batch that is in flight.
+    pub writes_per_batch_in_flight: u64,
     /// The most bytes of shares that a gateway has in flight.
     pub dispersal_bytes: u64,
     /// With F or F−1 servers down, a share is about as large as its pack. If F−1 copies of a pack
@@ -269,6 +271,7 @@ impl Default for Settings {
             ping_ms: 250,
             pack_bytes: 4 * MIB,
             pack_wait_ms: 60,
+            writes_per_batch_in_flight: 3,
             dispersal_bytes: 80 * MIB,
             fan_out_bytes: 4 * MIB,
             slack: 1,
@@ -355,6 +358,7 @@ impl Settings {
             ("link_mbit", self.link_mbit, 0, 10_000_000),
             ("pack_bytes", self.pack_bytes, 64, MAX_PACK_BYTES.into()),
             ("pack_wait_ms", self.pack_wait_ms, 0, 60_000),
+            ("writes_per_batch_in_flight", self.writes_per_batch_in_flight, 0, 1 << 16),
             ("dispersal_bytes", self.dispersal_bytes, 1, 1024 * MIB),
             ("straggler_wait_ms", self.straggler_wait_ms, 1, 60_000),
             ("hedge_ms", self.hedge_ms, 1, 60_000),

@@ -16,6 +16,7 @@ use shardwright_core::policy::packing;
 use shardwright_env::Class;
 use shardwright_runtime::budget::Reservation;
 use shardwright_runtime::errors;
+use shardwright_runtime::settings::Settings;
 use tokio::sync::{Notify, oneshot};
 
 use super::Gateway;
@@ -81,9 +82,11 @@ impl Queue {
         });
     }
 
-    fn is_due(&self, pack_bytes: usize) -> bool {
-        let is_filled = self.writes.len() >= MAX_WRITES || self.bytes >= pack_bytes;
-        is_filled || packing::is_enough(self.writes.len(), self.bytes, self.batches_in_flight)
+    fn is_due(&self, settings: &Settings) -> bool {
+        let is_filled = self.writes.len() >= MAX_WRITES || self.bytes as u64 >= settings.pack_bytes;
+        let for_each = settings.writes_per_batch_in_flight as usize;
+        is_filled
+            || packing::is_enough(self.writes.len(), self.bytes, self.batches_in_flight, for_each)
     }
 }
 
@@ -119,8 +122,7 @@ impl GroupCommit {
 
     /// Returns once the waiting writes fill a pack, or are enough for another batch.
     async fn due(&self, gateway: &Gateway) {
-        let pack_bytes = gateway.context.settings.pack_bytes as usize;
-        let is_due = || self.waiting.lock().is_due(pack_bytes);
+        let is_due = || self.waiting.lock().is_due(&gateway.context.settings);
         loop {
             while !is_due() {
                 self.changed.notified().await;

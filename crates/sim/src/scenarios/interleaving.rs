@@ -22,7 +22,12 @@ use crate::network::Link;
 use crate::trace::counted;
 
 fn settings() -> Settings {
-    Settings { interleave_from_servers: 0, pack_wait_ms: 500, ..uncached() }
+    Settings {
+        interleave_from_servers: 0,
+        pack_wait_ms: 500,
+        writes_per_batch_in_flight: 1000,
+        ..uncached()
+    }
 }
 
 fn values(first_seed: u64, sizes: &[u64]) -> Vec<Value> {
