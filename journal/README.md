@@ -58,6 +58,8 @@ In this order, they explain why the system is as it is.
 - [What a GB costs in the bursts](decisions/cost-in-the-bursts.md), [a build that is optimized with a profile](decisions/profile-guided-build.md), [the cipher between servers](decisions/cipher.md), and [huge pages that no loop waits for](decisions/huge-pages.md)
 - [Reusing the block that was freed last](decisions/warm-blocks.md)
 - [The paths beside the main job](decisions/side-paths.md)
+- [Rounds by what is in flight](decisions/rounds-in-flight.md)
+- [A PUT's waits before its cover](decisions/packs-in-flight.md)
 
 ### Overload
 
@@ -962,6 +964,7 @@ the [known issues](../docs/known-issues.md).
 - [An empty disk beside a voter with a backlog stopped every put](bugs/availability/empty-disk-beside-a-backlog.md)
 - [A voter that had missed the raise to level 14 kept no backlog](bugs/availability/missed-raise-stalls-the-majority.md)
 - [A restarted survivor of a set with no majority knew no time](bugs/availability/survivor-knows-no-time.md)
+- [A leader stood again for a follower that had just stalled](bugs/availability/renewal-for-a-stalled-follower.md)
 
 ### Live video
 
