@@ -425,11 +425,15 @@ impl Service for Node {
 
     async fn await_link(&self, way: Way, bytes: u64) {
         let Context { env, peers, .. } = &*self.context;
-        let link = if way == Way::In { &peers.inbound } else { &peers.outbound };
-        match bytes < SMALL_BYTES {
-            true => link.charge(bytes),
-            false => link.turn(Rank { class: Class::Old, began: env.now(), bytes: 0 }, bytes).await,
+        if way == Way::Out && bytes >= SMALL_BYTES {
+            let rank = Rank { class: Class::Old, began: env.now(), bytes: 0 };
+            return peers.outbound.turn(rank, bytes).await;
         }
+        // Bytes that are to be discarded have no guaranteed part of the link.
+        while way == Way::In && !peers.inbound.queue_delay().is_zero() {
+            env.sleep(peers.inbound.queue_delay()).await;
+        }
+        if way == Way::In { &peers.inbound } else { &peers.outbound }.charge(bytes);
     }
 
     fn station(&self) -> Station {

@@ -10,7 +10,8 @@
 //!
 //! Once the line is long and late, or a client has left it, the newest value goes first, since its
 //! client will still be there for the answer. Only a value that has been passed over for seconds, in
-//! a line that is still long, is refused. That wait also keeps its body from coming again at once.
+//! a line that is still long, is refused, and not for a principal that has little of that line.
+//! That wait also keeps its body from coming again at once.
 //!
 //! While there is a line, an upload may join it with its body unread. Otherwise the digests of values
 //! that are never stored could take all the processors' time. If its client has not even sent the body, and
@@ -129,8 +130,12 @@ impl Turnstile {
         self.state.lock().pace.delivered_bytes()
     }
 
-    pub(super) fn is_overloaded(&self) -> bool {
-        self.env.now() < self.state.lock().overloaded_until
+    pub(super) fn is_overloaded_by(&self, client: Client) -> bool {
+        let state = self.state.lock();
+        let waiting_bytes: u64 = state.lines.values().map(|line| line.waiting_bytes).sum();
+        let own = state.lines.get(client.group(Tier::Principal));
+        self.env.now() < state.overloaded_until
+            && own.is_some_and(|it| it.waiting_bytes >= waiting_bytes / state.lines.len() as u64)
     }
 
     pub(super) fn has_line(&self) -> bool {
@@ -320,13 +325,16 @@ impl State {
         if reversed_at.is_some() || is_late && waiters > MANY_WAITERS {
             self.overloaded_until = now + OVERLOAD_MEMORY;
         }
+        let equal_bytes = waiting_bytes / self.lines.len().max(1) as u64;
         let lines = self.lines.values_mut().filter(|line| !line.waiting.is_empty());
         let line = lines.min_by_key(|line| (line.admitted_bytes, line.last_admission))?;
         let is_overdue = |at: Moment| now > at.max(line.waiting[0].since) + self.patience;
         let next = match (line.waiting.iter().position(|it| !it.may_be_passed), reversed_at) {
             (Some(begun), _) => begun,
             (None, Some(at)) if !is_overdue(at) => line.waiting.len() - 1,
-            (None, Some(_)) if is_long => return line.take(0).map(drop),
+            (None, Some(_)) if is_long && line.waiting_bytes >= equal_bytes => {
+                return line.take(0).map(drop);
+            }
             (None, _) => 0,
         };
         let waiter = line.take(next)?;
@@ -435,6 +443,16 @@ mod tests {
         assert_eq!(links.waits(client)[11..], [1; 4]);
         links.run(100, 1);
         assert_eq!(links.refused, 0);
+    }
+
+    #[test]
+    fn a_modest_principal_that_has_waited_out_a_stall_is_not_refused_for_a_flood() {
+        let (mut links, modest) = (Links::new(), Client::default().with(Some("modest"), None));
+        links.run(10, 3);
+        links.offer(modest, 2, true);
+        links.now += Duration::from_secs(5);
+        links.run(10, 3);
+        assert_eq!(links.waits(modest).len(), 2);
     }
 
     #[test]

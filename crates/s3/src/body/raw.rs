@@ -286,9 +286,11 @@ impl RawBody {
         self.length.unwrap_or(u64::MAX).min(BLOCK_BYTES as u64) as usize
     }
 
-    /// How much of the body is on its way, if that is more than a connection holds unread.
+    /// How much of the body is on its way, if that is more than a connection holds unread. A client that
+    /// has asked first may have tired of waiting, and be sending it too.
     pub fn coming_bytes(&self) -> Option<u64> {
-        self.body.left_bytes().filter(|&bytes| !self.awaits_continue && bytes > BLOCK_BYTES as u64)
+        let bytes = self.body.left_bytes().filter(|&bytes| bytes > BLOCK_BYTES as u64)?;
+        Some(if self.awaits_continue { 0 } else { bytes })
     }
 
     /// Discards what is left of the body, within bounds. Says whether the connection can carry

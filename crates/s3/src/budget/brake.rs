@@ -44,7 +44,9 @@ struct Account {
 
 /// Marks a `SlowDown` for the rest of whose body the link has no time. Its connection ends with a reset.
 #[derive(Clone)]
-pub struct Unread;
+pub struct Unread {
+    pub was_sent: bool,
+}
 
 /// A request that has a body.
 #[derive(Clone, Copy)]
@@ -70,7 +72,7 @@ impl Brake {
             self.stored(attempt);
         }
         let was_sent = !reply.headers().contains_key(CONNECTION)
-            || reply.extensions().get::<Unread>().is_some();
+            || reply.extensions().get::<Unread>().is_some_and(|it| it.was_sent);
         let is_counted = is_slow_down(reply) && was_sent;
         (is_counted && !self.pay_for_refusal(attempt, Instant::now())).then(|| attempt.began + HOLD)
     }

@@ -301,7 +301,7 @@ impl Router {
             is_slow_down(&reply) && self.service.await_link(Way::In, bytes).now_or_never().is_none()
         });
         if is_unread {
-            reply.extensions_mut().insert(Unread);
+            reply.extensions_mut().insert(Unread { was_sent: raw_body.sent_bytes() > 0 });
         }
         if is_unread || !raw_body.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
