@@ -19,13 +19,15 @@ RANGE_BYTES, BATCH_KEYS = 64 << 10, 1000
 # A client that never backs off gives each attempt so long, and the request so long.
 ATTEMPT_S, REQUEST_S = 5, 10
 REQUESTS_PER_PROCESS_S = 100
+# Puts go to so many keys that compaction has little to do, and the values still fit in memory.
+PUT_BYTES = 1_000_000_000
 
 
 @dataclass(frozen=True)
 class Kind:
     verb: str
     size: int = 0
-    # So many values are stored first. Puts overwrite 100.
+    # So many values are stored first.
     stored: int = 0
     tuning: list[str] = field(default_factory=list)
 
@@ -72,7 +74,7 @@ def key(kind: Kind, number: int) -> str:
 def pick(kind: Kind) -> tuple[int, int, int]:
     """A value's number, and a range of it."""
     start = random.randrange(kind.size - RANGE_BYTES) if kind.verb == "range" else 0
-    return random.randrange(kind.stored or 100), start, start + RANGE_BYTES if kind.verb == "range" else kind.size
+    return random.randrange(kind.stored or PUT_BYTES // max(kind.size, 10_000)), start, start + RANGE_BYTES if kind.verb == "range" else kind.size
 
 
 def check(kind: Kind, number: int, start: int, end: int, body: bytes) -> None:

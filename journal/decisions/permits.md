@@ -34,3 +34,41 @@ A permit that lasted until a client had read the last byte would let that client
 - The piece's permit first lived in the body's stream. But a connection that waits for its socket does not poll that stream, so a stalled client kept it. A task has it now.
 - A body first booked the inbound link for all that it had declared, so heads alone could book all of it. It now books 128 KiB, and then four times what has arrived.
 - We read refused bodies at the pace of the link's lowest class. That changed nothing: 31% of the peak was stored, against 33. A client that has left cannot be noticed behind its body, so all were read in the end.
+- We then discarded a body only if that class had its turn at once. Its guaranteed part let through so many that 60 of 110 MB read were discarded. A body is now discarded only on an idle link.
+
+## Figures
+
+`SERVERS=5 benchmarks/overload`, at twice the peak, in single runs on a machine with two to three times as many runnable threads as cores. So a difference of 10 points means little.
+"Before" is `61d2712a`. Most runs "after" are of a lightly optimized build from during the change. Each cell has the percentage of the peak that was done, and any other aim that was missed, but for being well again.
+
+| kind | Mbit/s | boto3, before | after | insistent, before | after |
+|---|---|---|---|---|---|
+| puts of 0 bytes | 8 | 15; 34 segments lost, 11 elections | 71 | 15; 30 lost, 16 elections | 93 |
+| 64 KB | 20 | 81; 2 elections | 96 | 16; 7 lost | 11; 10 lost |
+| 1 MB | 50 | 95 | 103 | 33; 12 lost | 37 |
+| 4 MB | 100 | 85 | 86 | 51; 2 lost | 56 |
+| cached reads | 50 | 84 | 96 | 84 | 81 |
+| ranges | 20 | 43; 2 lost | 97 | 24 | 93; 1 lost |
+| listings | 10 | 70; 25 lost | 95 | 87; 29 lost | 97 |
+
+The links of 20 Mbit/s and less [were not paced before](../bugs/availability/slowest-links-were-not-measured.md), which may be most of the gain in those rows. Those of 8 and 10 were given `link_mbit` afterwards; without it they do as badly as before. The listings' keys were made longer in between, since boto3 could not parse enough of them.
+
+## What we tried away
+
+**The turnstile stays.** The limiter's floor is seconds of work for a slow link or disk, and it sheds the newest requests.
+
+| | with it | without |
+|---|---|---|
+| 1 MB behind 50 Mbit/s, boto3 | 103 | 65 |
+| the same, insistent | 37 | 14; 30 of 35 segments lost |
+| 64 KB on disks of 3 MB/s, overwriting 100 keys, boto3 | 68 | 16; 33 lost |
+
+**`departures.rs` is gone.** It sent small values to their turnstile once 32 clients had left. The scenarios of crowds with small values pass without it, and so does that crowd on one real core.
+
+## What is left
+
+- **Bodies that come unasked still fill a link.** The kernel takes 128 KB of each before we have seen its head, and a client that repeats makes two or three attempts. For 64 KB that alone is more than the link carries. Only a smaller window in the kernel could hold them back.
+- **Disks that are all too slow.** With `--mbit 0 --device 3` and fresh keys, our client had 87 and 89% stored before, and 105 and 86% after; boto3 had 84%, and then 72 and 75%. With either build the rate can halve after 10 s.
+  The disks' batches have then grown to a second, so some holders count as stragglers. In one run 76 packs took further layers, and 12 needed them. Further layers should enlarge a write's turn, and do not.
+- The leader does not admit records itself, so the gateways' first batches of deletes all come together.
+- Only a fragment of an old value is dropped once its reader has gone. Values that are read while they are written are not paced.

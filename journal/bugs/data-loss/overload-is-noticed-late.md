@@ -14,17 +14,16 @@
 
 **What is left.** The simulator has no processor time, and its links carry no client's body. [Servers with few cores](../availability/overload-on-few-cores.md) have a fix of their own. These cases remain:
 
-- Attempts alone can fill the cores. [The porch](../backups/attempts-fill-the-cores.md) prevents that for signed uploads over plain HTTP. It cannot see whose a connection is before its TLS handshake, which is the costly part. It also leaves alone tokens, since an encoder repeats nothing,
-  and presigned URLs, since one's holder must not get the others refused. `servers_on_one_core_serve_a_crowd_steadily_over_https` is expected to fail.
+- Attempts alone can fill the cores. [The porch](../backups/attempts-fill-the-cores.md) prevents that for signed uploads, and over HTTPS it goes by their address. It leaves alone tokens, since an encoder repeats nothing,
+  and presigned URLs, since one's holder must not get the others refused.
   In one run each over plain HTTP, such a crowd with tokens, and one with presigned URLs, had no write acknowledged from the fifth second on. They have no test yet.
-- Signed uploads over plain HTTP [have also collapsed on a busy machine](../tests/crowds-shared-a-disk.md), in spite of the porch. That has no test.
 - One value in flight at each gateway may already take longer than clients wait, as with 25 servers on one core. That has no test.
-- [Repeated bodies may fill the links](../../decisions/swamped-links.md#the-problem), since the kernel takes 128 KB of each unasked. That has no test either.
+- [Repeated bodies may fill the links](../../decisions/swamped-links.md#the-problem), since the kernel takes 128 KB of each unasked. `benchmarks/overload --kinds put-64k --clients insistent` [shows it](../../decisions/permits.md#what-is-left).
   It is [mended for clients that ask first](../../decisions/repeat-budget.md), which are ours and boto3. It remains for those that send their bodies unasked and repeat them.
 
 ## Small values
 
-Values of up to 16 KiB did not wait at the turnstile, so that playlists would not queue behind segments. They now have a turnstile of their own, which was at first used only while clients are abandoning uploads (`node/src/admission/departures.rs`).
+Values of up to 16 KiB did not wait at the turnstile, so that playlists would not queue behind segments. They now have a turnstile of their own, which was at first used only while clients were abandoning uploads. That rule has since been removed.
 So patient clients are refused as promptly as before. `so_is_a_crowd_with_small_values` tests that on slow links, where nothing was stored from the third second on, of a possible 228 a second. The cost is that for 10 s after 32 uploads were abandoned, a small write's `SlowDown` may take 3 s too.
 
 With one of three down, 3 of 20 seeds still lost their leader: before any client had given up, megabytes had gone into one pack, and pings waited behind it in the simulated link's one queue.
