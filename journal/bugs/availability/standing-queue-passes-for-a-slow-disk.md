@@ -7,7 +7,7 @@
 **Cause.** If a window is at its floor and writes are late all the same, their time is taken for the disks' own, and allowed for from then on. But the other gateways' writes, and the backlog of a stall, are in the same queues.
 The trace showed that time rising from 11 ms to between 225 and 620. The windows then grew until a write took 2 s, and only a quicker write could have corrected it. So the servers stored, at full speed, what nobody was waiting for.
 
-**Fix.** A write that ends after its client has left, and has taken over 750 ms, takes twice its bytes out of the window, whatever the pace says. The same 8 s then had 254 to 349 acknowledged.
+**Fix.** A write that ends after its client has left, and has taken over 750 ms, takes twice its bytes out of the window, whatever the pace says. The same 8 s then had 122 to 399 acknowledged, on twelve seeds. Also forgetting the disks' time at each such write gave 46 to 558, and was not kept.
 
 **Cost.** Where disks really take that long, clients that leave narrow the window for patient ones too. The window still swings, so such a crowd gets under half of what the disks could take.
 

@@ -18,7 +18,7 @@
   and presigned URLs, since one's holder must not get the others refused.
   In one run each over plain HTTP, such a crowd with tokens, and one with presigned URLs, had no write acknowledged from the fifth second on. They have no test yet.
 - One value in flight at each gateway may already take longer than clients wait, as with 25 servers on one core. That has no test.
-- [Repeated bodies may fill the links](../../decisions/swamped-links.md#the-problem), since the kernel takes 128 KB of each unasked. `benchmarks/overload --kinds put-64k --clients insistent` [shows it](../../decisions/permits.md#what-is-left).
+- [Repeated bodies may fill the links](../../decisions/swamped-links.md#the-problem), since the kernel takes 128 KB of each unasked. `benchmarks/overload --kinds put-64k --clients insistent` [shows it](../../decisions/permits.md#what-is-left), and `clients_that_repeat_small_bodies_unasked_have_most_of_the_peak_stored` is expected to fail.
   It is [mended for clients that ask first](../../decisions/repeat-budget.md), which are ours and boto3. It remains for those that send their bodies unasked and repeat them.
 
 ## Small values

@@ -52,9 +52,11 @@ impl Reader {
     }
 
     /// The first quick server from the extent's first holder on, whom other sets ask too; unless it is this one.
+    /// The leader is passed over, since its pings would wait behind the fragments.
     fn checker_of(&self, extent: &Extent) -> Option<ServerId> {
         let (Context { identity, peers, .. }, first) = (&*self.context, self.first_holder(extent));
-        let quick = identity.servers().filter(|&it| peers.is_quick(it));
+        let leader = self.order.leader();
+        let quick = identity.servers().filter(|&it| peers.is_quick(it) && Some(it) != leader);
         quick.min_by_key(|&it| (it < first, it)).filter(|&it| it != identity.me)
     }
 

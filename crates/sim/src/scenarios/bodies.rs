@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::{Either, join, join_all, select};
 use shardwright_api::{Asking, Client, Command, Condition, Result, Service, WriteClass};
 
+use super::admission::put;
 use super::floods::{behind, beside_an_encoder, gateway, key, offer, prepare};
 use super::lasting::run_on_sizes;
 use crate::cluster::Cluster;
@@ -96,5 +97,39 @@ fn an_import_that_begins_on_a_quiet_set_only_waits() {
         };
         let (outcomes, ()) = futures::join!(join_all((0..300).map(import)), encode);
         assert!(outcomes.iter().all(Result::is_ok), "the import gets {outcomes:?}");
+    });
+}
+
+/// The kernel takes all of so small a body, whatever the server wants. Each client gives an attempt 3 s, and makes three.
+#[test]
+fn clients_that_repeat_small_bodies_unasked_have_most_of_the_peak_stored() {
+    const SMALL_BYTES: u64 = 64 << 10;
+    const SMALL_PEAK: u64 = PEAK * VALUE_BYTES / SMALL_BYTES;
+    super::expect_failure("overload-is-noticed-late", "are stored in the last", || {
+        run_on_sizes(&[(5, 1)], behind(LINK_MBIT), |cluster| async move {
+            prepare(&cluster, 0, 0).await;
+            let (cluster, began) = (&*cluster, cluster.world.now());
+            let attempt = |seed| async move {
+                let through = gateway(cluster, seed);
+                for _ in 0..SMALL_BYTES / WINDOW_BYTES as u64 {
+                    cluster.sleep(cluster.network.carry_to(through, WINDOW_BYTES)).await;
+                }
+                put(cluster, through, Value { seed, size: SMALL_BYTES }, false).await
+            };
+            let insist = |seed| async move {
+                for _ in 0..3 {
+                    let patience = Box::pin(cluster.sleep(Duration::from_secs(3)));
+                    if let Either::Left((Ok(_), _)) =
+                        select(Box::pin(attempt(seed)), patience).await
+                    {
+                        return Some((cluster.world.now() - began).as_secs());
+                    }
+                }
+                None
+            };
+            let ends = offer(cluster, (2 * SMALL_PEAK, 10), insist).await;
+            let stored = ends.iter().flatten().filter(|&at| (5..10).contains(at)).count() as u64;
+            assert!(stored >= 5 * SMALL_PEAK * 3 / 4, "{stored} are stored in the last 5 s");
+        })
     });
 }

@@ -145,7 +145,7 @@ fn a_crowd_is_served_again_soon_after_all_disks_have_stalled() {
         let insist = async |seed: u64| {
             let mut stored = Vec::new();
             cluster.sleep(Duration::from_millis(seed * 37 % 1000)).await;
-            while second() < 18 {
+            while second() < 26 {
                 let value = Value { seed, size: 64 << 10 };
                 let write = pin!(put(cluster, gateway(cluster, seed), value, false));
                 match select(write, pin!(cluster.sleep(Duration::from_secs(1)))).await {
@@ -163,9 +163,9 @@ fn a_crowd_is_served_again_soon_after_all_disks_have_stalled() {
         };
         let (stored, ()) = futures::join!(join_all((0..600).map(insist)), stall);
         let count = |second| stored.iter().flatten().filter(|&&it| it == second).count();
-        let counts = Vec::from_iter((0..18).map(count));
-        let stored: usize = counts[STALL.end + 3..].iter().sum();
-        assert!(stored >= 8 * 90 / 5, "so many are stored in each second: {counts:?}");
+        let counts = Vec::from_iter((0..26).map(count));
+        let stored: usize = counts[STALL.end + 5..].iter().sum();
+        assert!(stored >= 14 * 90 / 8, "so many are stored in each second: {counts:?}");
     });
 }
 

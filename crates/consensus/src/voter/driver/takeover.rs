@@ -56,10 +56,14 @@ impl Driver {
             && !settings.slow_leader_stays;
         let timeout = TICK * self.raft.election_timeout() as u32;
         let syncs = TICK * 2 * self.persistence.sync_ticks() as u32;
+        // A heartbeat may wait behind a fragment, which is not split. The leader's link is taken to be like this one.
+        let fragment_bytes = settings.pack_bytes as f64 / identity.shape.threshold() as f64;
+        let on_link = |rate| Duration::from_secs_f64(fragment_bytes / rate as f64);
+        let fragment_time = peers.outbound.bytes_per_s().map_or(Duration::ZERO, on_link);
         *usual = is_on.then(|| Usual {
             round_trip: peers.round_trip_to_majority(),
             added: syncs + timeout.saturating_sub(ELECTION_TIMEOUT),
-            allowance: lateness.allowance(),
+            allowance: lateness.allowance() + fragment_time,
         });
         tenure.take_if(|(term, _)| *term != self.raft.term() || !self.raft.is_leader());
         if is_on && self.raft.is_leader() && tenure.is_none() {
