@@ -170,7 +170,8 @@ impl<'a> Delivery<'a> {
             }
             End::Streams(reply) => reply.status.is_success(),
             End::Referred(_) => {
-                self.ticket = ticket;
+                // Nothing has been done for its ticket, so that pays for the next attempt.
+                self.ticket = ticket.inspect(|_| _ = self.course.hear(Event::Paid));
                 return Event::Ended(at, end);
             }
             End::Failed(error) => {

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Origin;
-use crate::harness::BUCKET;
+use crate::harness::{BUCKET, PATIENCE};
 
 async fn status_on(stream: &mut TcpStream) -> String {
     let mut start = [0; 12];
-    stream.read_exact(&mut start).await.unwrap();
+    timeout(PATIENCE, stream.read_exact(&mut start)).await.unwrap().unwrap();
     String::from_utf8_lossy(&start[9..]).into()
 }
 

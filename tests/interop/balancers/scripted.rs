@@ -34,6 +34,8 @@ with_each_program!(
 struct Record {
     /// Each request's server and head, apart from health checks and call-offs.
     requests: Vec<(usize, String)>,
+    /// The paths of those.
+    call_offs: Vec<String>,
     /// These servers answer everything with 503.
     unhealthy: BTreeSet<usize>,
     /// A server that is to hang up waits until this is `false`.
@@ -66,7 +68,9 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
         let is_busy = path.trim_end_matches(".ts").ends_with("/busy");
         let (status, is_fatal) = {
             let mut record = record.lock().unwrap();
-            if path != "/shardwright/health" && !head.contains("\nx-shardwright-call-off:") {
+            if head.contains("\nx-shardwright-call-off:") {
+                record.call_offs.push(path.into());
+            } else if path != "/shardwright/health" {
                 record.requests.push((id, head.clone()));
             }
             let is_fatal = path.starts_with("/b/fatal/") && record.servers_of(path).len() == 1;
@@ -240,6 +244,10 @@ async fn only_reads_and_a_fronts_writes_are_sent_twice(program: Program) {
         })
         .await;
     }
+    // Only a completion, two changes of tags and a copy are left in doubt.
+    let call_offs = stage.record.lock().unwrap().call_offs.clone();
+    let called_off = BTreeSet::from_iter(&call_offs).len();
+    assert!(called_off <= 4 && call_offs.len() <= 2 * called_off, "{call_offs:?}");
 }
 
 #[tokio::test]
