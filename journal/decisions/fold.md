@@ -28,6 +28,13 @@ Seeded histories found the first three within seconds.
 - **That a name which is listed again needs a new put.** An advertisement does not. It has a discontinuity before it, which a failed upload lacks.
 - **That an undated restart always shows.** If nothing is known of the earlier puts, a new one may be late or another run's. Taking it for a restart lost sound segments, so `join` keeps the fingerprint of its last piece, which it needs across its own restarts anyway.
 
+A model, as a tester, then found four regressions in minutes.
+
+- **That a file which was stored twice, like the one before it, is the next run's.** An uploader that copies a folder sends each segment half-written first, and `join` stood still. That rule is gone.
+- **That only an advertisement is listed again.** So is an empty file of subtitles. A name now needs a new put only if its neighbour's has come round too, and never if one version has listed it twice.
+- **That a run's last file comes before its last version.** If it was late, it passed for the next run's.
+- **That a run's last file is its name's latest put.** Behind a front, the next run may have replaced that before the last version came. A run that has stored a segment, and whose listed files were then all replaced, has been outrun.
+
 ## What it cost
 
 It was meant to leave less code, and did not. The fold has some 1,200 lines without its tests. The two programs lost about 590 and gained about 540, many of those for other fixes. One timer went, for the age of a run's first segment. The waits for silence and for a missing file stay, since no line says that a put will never come.

@@ -169,6 +169,8 @@ impl<'a> Step<'a> {
         let patience = self.input(input).map_or(Duration::ZERO, |it| it.content.patience());
         let is_stuck = self.has_waited(Wait::File, patience);
         if is_stuck && self.memory.stuck.replace(input).is_none() {
+            let (directory, name) = (&self.options.inputs[input], self.name);
+            warn!("{directory}{name} lists a file that is not stored, or is another run's");
             self.has_come(self.now + RETRY_DELAYS.0);
         }
         is_stuck

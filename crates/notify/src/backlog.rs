@@ -2,7 +2,7 @@
 //!
 //! A key's events are all in one lane. They leave it only once they have been accepted.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
 use std::sync::atomic::AtomicUsize;
@@ -19,6 +19,7 @@ const MOST_EVENTS: usize = 20_000;
 struct Waiting {
     /// The hash of its bucket and its key.
     subject: u64,
+    was_refused: bool,
     /// A follower that goes on from there reads this event first.
     before: Option<Bookmark>,
     record: Bytes,
@@ -51,7 +52,7 @@ impl Backlog {
         let subject = self.hasher.hash_one(bucket_and_key);
         let lane = &self.lanes[subject as usize % self.lanes.len()];
         self.count.fetch_add(1, SeqCst);
-        lane.events.lock().push_back(Waiting { subject, before, record });
+        lane.events.lock().push_back(Waiting { subject, was_refused: false, before, record });
         lane.added.notify_one();
     }
 
@@ -73,11 +74,18 @@ impl Backlog {
         self.removed.notify_waiters();
     }
 
-    /// Lets the events of all other keys pass those of a lane's first.
+    /// Lets the events of all other keys pass those of a lane's first, and those that have not been refused go first.
     pub fn defer(&self, lane: usize) {
         let mut events = self.lanes[lane].events.lock();
-        let first = events.front().map(|it| it.subject);
-        events.make_contiguous().sort_by_key(|it| Some(it.subject) == first);
+        let Some(front) = events.front_mut() else { return };
+        front.was_refused = true;
+        let first = front.subject;
+        let refused = HashSet::<u64>::from_iter(
+            events.iter().filter(|it| it.was_refused).map(|it| it.subject),
+        );
+        events
+            .make_contiguous()
+            .sort_by_key(|it| (it.subject == first, refused.contains(&it.subject)));
     }
 
     /// The bookmark before the oldest event that is from the log.

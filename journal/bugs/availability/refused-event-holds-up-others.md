@@ -4,7 +4,7 @@ A model, as a tester, had a receiver refuse one event for good. 1,623 of 25,000 
 
 Keys share 16 lanes, and a lane repeated its first event until that was accepted.
 
-When an event is refused by itself, all of its key's now go to the back of their lane. The state stays before that event, so a restart repeats all since, and the lag goes on rising. That is the cost, with a failed request each time that its turn comes.
+When an event is refused by itself, all of its key's now go to the back of their lane, behind any key that has not been refused. 20,000 of them still fill the queue. And the pause after a failure stays, for receivers that are down, so 400 newly refused keys delayed others by 18 to 54 s. The state stays before that event, so a restart repeats all since, and the lag goes on rising. That is the cost, with a failed request each time that its turn comes.
 
 The same tester read that any bucket's administrator can send events to any queue. That is as documented, and `notify` gets only those of the buckets that its key may read.
 

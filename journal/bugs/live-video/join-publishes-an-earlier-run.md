@@ -4,6 +4,6 @@ A model found this by reading, while it wrote [the fold](../../decisions/fold.md
 
 Only the newest segment was compared with the one before it.
 
-In HLS each segment now needs a put since its name was last listed. In DASH, one is waited for if it is older than both its predecessor and its init segment, and a manifest may lie between it and that. The cost is that a file which is shown again with no discontinuity counts as missing.
+In HLS each segment now needs a put since its name was last listed. In DASH, one is waited for if it is older than both its predecessor and its init segment, and a manifest may lie between it and that. The cost is that several files which are shown again with no discontinuity count as missing.
 
 The tests are both named `a_segment_whose_upload_has_failed_is_not_taken_from_the_run_before`.

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use super::viewer::Viewer;
 use super::{
     JOIN, TIMELESS, between, dated, listing, log, metric, put, put_segments, says, start, time,
-    until_has,
+    until_acted_on, until_has,
 };
 use crate::harness::{
     BUCKET, Cluster, Following, Process, eventually, fails, shardwright, succeeds,
@@ -148,4 +148,67 @@ async fn a_backlog_whose_segments_all_pass_its_playlists_is_published_across_a_r
         viewer.until_shown(&cluster, last).await;
     }
     assert_eq!(viewer.shown(), "a:2;a:3;a:4;a:5;|again:0;again:1;");
+}
+
+#[tokio::test]
+async fn a_runs_last_segment_that_came_late_is_not_taken_for_the_next_runs() {
+    let cluster = Cluster::new(1).await;
+    let _join = start(&cluster, "--window 1d --metrics 127.0.0.1:0");
+    let mut viewer = Viewer::new(&cluster, "index");
+    for run in 0..2 {
+        let list = async |end| {
+            put(&cluster, "a/index.m3u8", listing(TIMELESS, 0..end, &dated(2 * run * TIMELESS)))
+                .await;
+        };
+        put(&cluster, "a/0.ts", format!("{run}:0;")).await;
+        list(1).await;
+        viewer.until_shown(&cluster, &format!("{run}:0;")).await;
+        list(2).await;
+        until_acted_on(&cluster).await;
+        put(&cluster, "a/1.ts", format!("{run}:1;")).await;
+        viewer.until_shown(&cluster, &format!("{run}:1;")).await;
+    }
+    assert_eq!(viewer.shown(), "0:0;0:1;|1:0;1:1;");
+}
+
+#[tokio::test]
+async fn segments_that_are_first_sent_half_written_and_a_file_that_is_listed_again_are_kept() {
+    let cluster = Cluster::new(1).await;
+    let _join = start(&cluster, "--window 1d --metrics 127.0.0.1:0");
+    put(&cluster, "a/empty.ts", "-;").await;
+    let names = ["0", "1", "2", "3", "empty", "5", "6", "7", "empty", "9", "10"];
+    for (number, name) in names.iter().enumerate() {
+        put(&cluster, &format!("a/{}.ts", number + 1), "half").await;
+        put(&cluster, &format!("a/{number}.ts"), format!("{name};")).await;
+        let first = number.saturating_sub(2);
+        let mut playlist = listing(TIMELESS, first as u64..first as u64, "");
+        playlist.extend(
+            names[first..=number].iter().map(|it| format!("#EXTINF:{TIMELESS},\n{it}.ts\n")),
+        );
+        put(&cluster, "a/index.m3u8", playlist).await;
+        until_acted_on(&cluster).await;
+    }
+    let mut viewer = Viewer::new(&cluster, "index");
+    viewer.until_shown(&cluster, "10;").await;
+    assert_eq!(viewer.shown(), "0;1;2;3;-;5;6;7;-;9;10;");
+}
+
+#[tokio::test]
+async fn a_run_that_replaces_all_the_last_ones_files_before_its_last_playlist_is_kept() {
+    let cluster = Cluster::new(1).await;
+    let _join = start(&cluster, "--window 1d");
+    let mut viewer = Viewer::new(&cluster, "index");
+    put_segments(&cluster, "a", 0..4).await;
+    put(&cluster, "a/index.m3u8", listing(TIMELESS, 0..4, &dated(0))).await;
+    viewer.until_shown(&cluster, "a:3;").await;
+    put_segments(&cluster, "a", [4]).await;
+    for number in 0..4 {
+        put(&cluster, &format!("a/{number}.ts"), format!("again:{number};")).await;
+    }
+    for (end, from, last) in [(5, 0, "a:4;"), (4, 5, "again:3;")] {
+        put(&cluster, "a/index.m3u8", listing(TIMELESS, 0..end, &dated(from * TIMELESS))).await;
+        viewer.until_shown(&cluster, last).await;
+    }
+    let shown = viewer.shown();
+    assert!(shown.ends_with("a:4;|again:0;again:1;again:2;again:3;"), "{shown}");
 }

@@ -166,7 +166,9 @@ impl Fold {
         };
         let is_second = history.replaced(floor, Position::MAX).is_some_and(|it| it.has(*range));
 
-        if put.position > listed.until {
+        if is_second && range.is_none() && self.run.outrun.contains(&put.position) {
+            return Ok(Meant::Lost);
+        } else if put.position > listed.until {
             // Whether it is the first put of its segment shows from the segment before it on.
             let before = self.run.span.filter(|_| self.run.found_first < Some(wanted.sequence));
             let from = listed.unlisted_at.map(|it| it + 1).or(before.map(|it| it.0)).unwrap_or(1);
@@ -192,11 +194,11 @@ impl Fold {
                 false if has_left => return Ok(Meant::Lost),
                 false => return Ok(Meant::Newer(put.clone())),
             }
-        } else if is_second
-            && (listed.name_listed_at >= self.run.version || self.is_outrun(writes, wanted, put))
-        {
+        } else if is_second && put.position > listed.since && self.goes_round(&listed) {
             // The later put may be that of a segment which is still to be listed.
             return Ok(Meant::Lost);
+        } else if self.is_shared(wanted.piece) {
+            return Ok(Meant::Stored(put.clone()));
         } else if put.position < listed.since {
             let start = self.run.span.map_or(self.run.version, |it| it.0);
             // A file that is shown again, or was stored beforehand, begins with a discontinuity.
@@ -210,10 +212,14 @@ impl Fold {
             let is_orphan = self.run.orphans.is_some_and(|it| wanted.sequence >= it)
                 && listed.since > self.run.version
                 && put.position < start;
-            let floor = floor.max(self.run.floor).max(self.run.segments_floor);
-            let is_older = put.position <= floor || is_orphan;
+            let is_listed_again = put.position <= listed.name_listed_at;
+            let is_reused = listed.name_listed_at >= self.run.version && !self.goes_round(&listed);
+            let is_older = put.position <= self.run.floor.max(self.run.segments_floor)
+                || is_listed_again && !is_reused
+                || is_orphan;
             // The playlist may have overtaken this one, and its next version settles that.
-            let is_suspect = is_insert && is_older
+            let is_suspect = is_older
+                || is_listed_again
                 || put.position < self.run.foreign
                 || (self.run.version..self.forgotten).contains(&put.position);
             if is_older && !is_insert || is_suspect && wanted.is_newest() {
@@ -229,18 +235,15 @@ impl Fold {
         Ok(Meant::Stored(put.clone()))
     }
 
-    /// Whether this run has stored a piece, and the next has then replaced the one before it, and this one too.
-    fn is_outrun(&self, writes: &Writes, wanted: Wanted, put: &Put) -> bool {
-        let (File { name, range }, Some((start, _))) = (&wanted.piece.file, self.run.span) else {
-            return false;
-        };
-        let Some(own) = writes.of(name).replaced(start - 1, Position::MAX) else { return false };
-        let is_replaced = |name| {
-            let history = writes.of(name);
-            history.between(own.position, put.position).next().is_some()
-                && history.replaced(start - 1, put.position).is_some()
-        };
-        range.is_none() && wanted.previous().is_some_and(is_replaced)
+    /// Whether a segment's name has come round again, like its neighbour's. One name alone is a file that is reused.
+    fn goes_round(&self, listed: &Listed) -> bool {
+        let is_again = |it: &Listed| it.name_listed_at >= self.run.version;
+        let neighbours = [listed.sequence.saturating_sub(1), listed.sequence + 1];
+        is_again(listed)
+            && neighbours
+                .map(|it| self.listing(it))
+                .iter()
+                .any(|it| is_again(it) && it.whole != listed.whole)
     }
 
     /// Looks for the end of a run that nobody watched, among the writes from a position on.

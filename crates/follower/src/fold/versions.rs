@@ -1,17 +1,19 @@
 //! The first half of the fold: what each version of a playlist is to the last. It does no I/O.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::Range;
 
 use shardwright_client::Position;
 use shardwright_playlist::media::{Media, Piece, Segment};
 
-use super::writes::{Write, Writes};
+use super::writes::{Put, Write, Writes};
 
 /// So many segments are remembered after they have left the playlist.
 const MOST_LEFT: usize = 256;
 /// Of a longer playlist it remembers only the end, and of a segment only its first parts.
 const MOST_LISTED: usize = 1024;
+const MOST_SHARED_FILES: usize = 64;
 const MOST_PARTS: usize = 32;
 /// So much is kept of a run's first version.
 const BEGINNING_BYTES: usize = 2048;
@@ -46,8 +48,10 @@ pub struct Fold {
     pub(super) version: Position,
     pub(super) listed: VecDeque<Listed>,
     pub(super) left: VecDeque<Listed>,
-    /// The names of its last few files.
-    last_names: Vec<String>,
+    /// The files that one version has listed twice, such as empty subtitles. They belong to no segment or run.
+    shared_files: HashSet<u64>,
+    /// The names of its last few files, each with the first version that had its segment.
+    last_names: Vec<(String, Position)>,
     /// The first listing of the last segment that has been forgotten.
     pub(super) forgotten: Position,
     pub(super) run: Run,
@@ -58,7 +62,7 @@ pub struct Fold {
 pub struct Listed {
     pub sequence: u64,
     date_ms: Option<i64>,
-    whole: Option<u64>,
+    pub whole: Option<u64>,
     parts: Vec<u64>,
     /// The last version that was read without it, if any, and the first and the last that had it.
     pub unlisted_at: Option<Position>,
@@ -88,6 +92,8 @@ pub struct Run {
     pub segments_floor: Position,
     /// A version here is not its own, though nobody has read it.
     pub foreign: Position,
+    /// Between these two versions, the next run has replaced its files.
+    pub outrun: Range<Position>,
     /// The last run may have stored the segments from this number on, and not listed them.
     pub orphans: Option<u64>,
     /// The log has been searched for earlier runs from here on.
@@ -157,6 +163,10 @@ impl Fold {
         self.listed.iter().any(|it| it.name_listed_at >= self.run.version)
     }
 
+    pub(super) fn is_shared(&self, piece: &Piece) -> bool {
+        self.shared_files.contains(&hash(piece))
+    }
+
     fn entry(&self, sequence: u64) -> Option<&Listed> {
         self.listed.get(sequence.checked_sub(self.listed.front()?.sequence)? as usize)
     }
@@ -172,7 +182,37 @@ impl Fold {
 
     /// The names whose writes [`Fold::apply`] needs.
     pub fn witnesses<'a>(&'a self, media: &'a Media) -> impl Iterator<Item = &'a str> {
-        self.last_names.iter().map(String::as_str).chain(self.last_known(media))
+        self.last_names
+            .iter()
+            .map(|it| &*it.0)
+            .chain(self.last_known(media))
+            .chain(self.first_new(media))
+    }
+
+    /// The puts after this are of the present run, or of a later one.
+    fn own_floor(&self) -> Position {
+        let start = match self.run.span {
+            Some((oldest, _)) => oldest - 1,
+            // A put before its first version may be one that the last run never listed.
+            None if self.version > self.run.version => self.run.version,
+            None => self.run.previous,
+        };
+        self.run.floor.max(self.run.segments_floor).max(start)
+    }
+
+    /// The file that follows those of the last version.
+    fn first_new<'a>(&self, media: &'a Media) -> Option<&'a str> {
+        Some(&media.segment(self.listed.back()?.sequence + 1)?.whole.as_ref()?.file.name)
+    }
+
+    /// Where the last few files that a version shares with the last began to be replaced, if all of them were.
+    fn replaced_at(&self, writes: &Writes, position: Position, media: &Media) -> Option<Position> {
+        let replaced = |name: &str| {
+            let history = writes.of(name);
+            let old = history.between(self.own_floor(), self.version).next_back()?;
+            Some(history.between(self.version, position).find(|it| it.etag != old.etag)?.position)
+        };
+        self.last_known(media).into_iter().map(replaced).min()?.filter(|_| !self.has_ring())
     }
 
     /// A version's last few files, of those whose numbers have been listed before.
@@ -212,21 +252,20 @@ impl Fold {
         let is_rewritten = |name: &&str| {
             let history = writes.of(name);
             let is_new = history.between(self.version, position).next().is_some();
-            let start = match self.run.span {
-                Some((oldest, _)) => oldest - 1,
-                // A put before its first version may be one that the last run never listed.
-                None if self.version > self.run.version => self.run.version,
-                None => self.run.previous,
-            };
-            let floor = self.run.floor.max(self.run.segments_floor).max(start);
             let is_other = !media.is_dated()
                 && !self.has_ring()
-                && history.replaced(floor, position).is_some();
+                && history.replaced(self.own_floor(), position).is_some();
             is_new && (is_shorter || is_other)
         };
+        // A front may store the next run's files before this one's last versions.
+        let replaced_at = self.replaced_at(writes, position, media);
+        let is_outrun = !has_missed
+            && replaced_at.zip(self.first_new(media)).is_some_and(|(at, name)| {
+                writes.of(name).between(self.version, at).next().is_some()
+            });
         let is_same_run = self.shared(media).next().is_some()
             && self.shared(media).all(|(old, new)| old.is(new))
-            && !self.last_known(media).iter().any(is_rewritten);
+            && (is_outrun || !self.last_known(media).iter().any(is_rewritten));
         let change = match is_same_run {
             true if is_shorter && !media.has_ended => return Change::IsStale,
             true => Change::Continues,
@@ -239,13 +278,22 @@ impl Fold {
                 }
             }
         };
+        if is_same_run && replaced_at.is_some() {
+            self.run.outrun = self.version..position;
+        }
         if !is_same_run {
             let last_put = self.last_put(writes);
             self.left.extend(self.listed.drain(..));
             self.left.iter_mut().for_each(|it| it.until = it.until.min(last_put));
             let reached = end.filter(|&it| media.first < it);
             let floor = if reached.is_some() { last_put } else { 0 };
-            self.begin_run((position, text, media), self.run.floor.max(floor), reached);
+            // Its last segments may have come after its last version.
+            let is_stored = |(name, _): &(String, _)| {
+                writes.of(name).between(self.run.floor, self.version).next().is_some()
+            };
+            let late = self.last_names.iter().rposition(|it| !is_stored(it)).map_or(0, |it| it + 1);
+            let orphans = reached.map(|it| it.saturating_sub(late as u64));
+            self.begin_run((position, text, media), self.run.floor.max(floor), orphans);
         }
         self.list((last, position), media);
         change
@@ -253,25 +301,26 @@ impl Fold {
 
     /// Where the present run has stored its last file. A front may store the next run's before its last version.
     fn last_put(&self, writes: &Writes) -> Position {
-        let last = |name: &String| {
-            let history = writes.of(name);
-            let last = history.between(self.run.floor, self.version).next_back();
-            last.map_or(history.after, |it| it.position)
+        let last = |(name, since): &(String, Position)| {
+            let puts = |before| writes.of(name).between(self.run.floor, before);
+            let is_new = |it: &&Put| it.position > self.run.outrun.start;
+            let listed = puts(*since).next_back().filter(|_| *since != self.run.outrun.end);
+            let own = listed.or_else(|| puts(self.version).find(is_new));
+            own.map_or(writes.of(name).after, |it| it.position)
         };
         let newest = self.run.span.map_or(0, |it| it.1);
         self.last_names
             .iter()
             .map(last)
             .max()
-            .map_or(self.version, |it| it.max(newest).min(self.version))
+            .map_or(self.version, |it| it.min(self.version).max(newest))
     }
 
-    /// `reached` is how far the last run had got, if this one uses its numbers again.
     fn begin_run(
         &mut self,
         (version, text, media): (Position, &[u8], &Media),
         floor: Position,
-        reached: Option<u64>,
+        orphans: Option<u64>,
     ) {
         let is_plain = |it: &Segment| {
             it.parts.is_empty() && it.whole.as_ref().is_some_and(|it| it.file.range.is_none())
@@ -286,7 +335,7 @@ impl Fold {
             has_only_grown: (media.first == 0 || media.end() == 2)
                 && media.segments.iter().all(is_plain),
             floor,
-            orphans: reached,
+            orphans,
             ..Run::default()
         };
     }
@@ -300,7 +349,6 @@ impl Fold {
 
         let earlier = self.left.iter().flat_map(|it| it.names().map(|name| (name, it.until)));
         let mut earlier = HashMap::<_, _>::from_iter(earlier);
-        // A name that a version lists twice can only mean one file.
         self.listed.iter().flat_map(Listed::names).for_each(|it| _ = earlier.remove(&it));
         let describe = |(sequence, segment)| {
             let mut new = Listed::of(sequence, segment, position);
@@ -316,12 +364,18 @@ impl Fold {
         let all = (media.first..).zip(&media.segments);
         self.listed =
             all.skip(media.segments.len().saturating_sub(MOST_LISTED)).map(describe).collect();
+        let mut seen = HashSet::new();
+        let twice = self.listed.iter().filter_map(|it| it.whole).filter(|&it| !seen.insert(it));
+        self.shared_files.extend(twice.take(MOST_SHARED_FILES - self.shared_files.len()));
         if self.listed.iter().any(|it| (1..self.run.version).contains(&it.name_listed_at)) {
             self.run.orphans.get_or_insert(0);
         }
         let pieces =
-            media.segments.iter().rev().flat_map(|it| it.whole.iter().chain(it.parts.iter().rev()));
-        self.last_names = pieces.take(WITNESSES).map(|it| it.file.name.clone()).collect();
+            media.segments.iter().rev().zip(self.listed.iter().rev()).flat_map(|(it, listed)| {
+                let pieces = it.whole.iter().chain(it.parts.iter().rev());
+                pieces.map(|it| (it.file.name.clone(), listed.since))
+            });
+        self.last_names = pieces.take(WITNESSES).collect();
         self.version = position;
     }
 }

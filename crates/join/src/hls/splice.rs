@@ -300,6 +300,8 @@ impl Splice<'_, '_> {
         };
         Ok(match segment.date_ms.zip(self.media.segments.last().and_then(Segment::end_ms)) {
             Some((start_ms, end_ms)) => start_ms - end_ms > slack_ms,
+            // Without dates, any versions between its two runs may have had more.
+            None if self.input == Some(input) && at.sequence == from.first => true,
             None => {
                 (self.input == Some(input) || self.shares_numbers(input))
                     && at.sequence > self.cursor.at.sequence + 1

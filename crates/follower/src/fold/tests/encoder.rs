@@ -114,7 +114,9 @@ impl Encoder<'_> {
                 0 if self.style.loses && (number + 1 < end || self.style.names == Names::Fresh) => {
                     self.list(number + 1)
                 }
-                1 if number + 1 < end => {
+                1 if number + 1 < end
+                    || is_sound && self.style.loses && self.style.names == Names::Again =>
+                {
                     self.list(number + 1);
                     self.store(number);
                 }
