@@ -1,0 +1,47 @@
+# What shorter waits gain on one machine, and cost
+
+**The question.** [Packs](../decisions/packs-in-flight.md) and [rounds](../decisions/rounds-in-flight.md) now follow what is in flight. Does a PUT at 400 MB/s take 22 ms and a GET 9, with no more than a tenth more processor time?
+
+`f2a1a64e` and `926ee07f` ran `benchmarks/write-stages --dir /dev/shm --duration 8` in turn, three times each. There were 25 servers on an idle machine of 32 processors, and each build was its own generator.
+No request failed, and no answer was wrong. The profile that guides the build had not been renewed. The old build's first two loads were the machine's first, and are far worse than its others. Times are in ms.
+
+| | `f2a1a64e` | `926ee07f` |
+|---|---|---|
+| **`live`, 400 MB/s, 2 ms apart:** median PUT | 29.7, 29.3, 30.7 | 26.0, 25.9, 26.0 |
+| of 4 MiB | 52, 53, 54 | 41, 41, 42 |
+| median GET | 13.2, 13.2, 13.4 | 8.7, 8.6, 8.6 |
+| the worst class's p99 | 102, 88, 92 | 67, 87, 70 |
+| mean cover; order | 8.5; 16.2 | 8.1; 11.1 |
+| the servers' cores | 16.1, 15.9, 16.5 | 17.5, 17.6, 17.8 |
+| **the same, with `--fault starve`:** median PUT | 78, 73, 73 | 41, 42, 42 |
+| of 4 MiB | 82, 81, 81 | 61, 58, 59 |
+| median GET | 26, 24, 23 | 13, 13, 13 |
+| the PUT's p99 | 162, 154, 154 | 105, 105, 101 |
+| the worst class's p99 | 162, 154, 155 | 168, 141, 105 |
+| mean cover; order | 20.0; 25.5 | 16.0; 15.5 |
+| cores | 12.9, 13.2, 13.3 | 16.6, 16.7, 16.6 |
+| **`live`, 700 MB/s, no delay:** median PUT | 100, 59, 68 | 46, 42, 44 |
+| median GET | 29, 18, 21 | 13, 12, 12 |
+| the worst class's p99 | 647, 180, 293 | 215, 216, 226 |
+| mean cover; order | 14.5; 22.7 | 17.2; 10.1 |
+| packs a second | 949, 1,068, 1,041 | 1,470, 1,500, 1,497 |
+| cores | 20.9, 18.0, 19.0 | **23.9, 23.7, 23.8** |
+| **`mix`, 7,000 writes a second, no delay:** median PUT | 274, 44, 36 | 42, 37, 41 |
+| median GET | 153, 17, 14 | 16, 13, 15 |
+| the worst class's p99 | 467, 173, 125 | 164, 118, 127 |
+| mean cover; order | 8.9; 20.7 | 15.6; 10.4 |
+| packs a second | 523, 1,443, 1,834 | 1,978, 2,152, 2,006 |
+| cores | 26.4, 21.2, 21.5 | **25.6, 25.4, 25.5** |
+
+Covers and orders are the medians of the three runs.
+
+## What stands in the way
+
+- **A PUT takes 26 ms, and not 22.** Its cover and its order are 19 of those, where their trips need 6. By subtraction, its body and its wait for a pack take the other 7. The servers and their generator fill most of the processors in a burst, so each hop queues.
+  A playlist takes as long as a segment, since it waits for company. A lower `writes_per_batch_in_flight` would shorten that, for more processor time.
+- **Processor time is within a tenth only at 400 MB/s.** It is 19% more under `mix`, 25% more at 700 MB/s, and 26% more while starved. The highest rate was not searched for, and may have fallen.
+  A rule for packs like this one cost [about 3% by itself](../decisions/packs-in-flight.md#when-a-pack-leaves) at those loads. The rest was not told apart. We suspect that there are far more rounds when servers are not apart, and that a thrifty loop now looks at its sockets four to ten times as often.
+  The next try is to lengthen both again as the machine's processors fill, which `loops/src/crowding.rs` measures.
+- **Starved, a cover still takes twice as long.** A price of bytes that follows a pack's size shortened it, but [gained nothing on full processors](../decisions/packs-in-flight.md#the-last-holders).
+
+Nothing here ran on disks, or on separate machines.
