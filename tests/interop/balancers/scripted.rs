@@ -68,12 +68,14 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
         let is_busy = path.trim_end_matches(".ts").ends_with("/busy");
         let (status, is_fatal) = {
             let mut record = record.lock().unwrap();
-            if head.contains("\nx-shardwright-call-off:") {
+            let calls_off = head.contains("\nx-shardwright-call-off:");
+            if calls_off {
                 record.call_offs.push(path.into());
             } else if path != "/shardwright/health" {
                 record.requests.push((id, head.clone()));
             }
-            let is_fatal = path.starts_with("/b/fatal/") && record.servers_of(path).len() == 1;
+            let is_fatal =
+                !calls_off && path.starts_with("/b/fatal/") && record.servers_of(path).len() == 1;
             let is_full = path.ends_with("/full") && record.servers_of(path).len() <= 2;
             let status = if is_full { 507 } else { 200 };
             (if record.unhealthy.contains(&id) || is_busy { 503 } else { status }, is_fatal)
@@ -244,7 +246,7 @@ async fn only_reads_and_a_fronts_writes_are_sent_twice(program: Program) {
         })
         .await;
     }
-    // Only a completion, two changes of tags and a copy are left in doubt.
+    // Only a completion, two changes of tags and a copy can be called off.
     let call_offs = stage.record.lock().unwrap().call_offs.clone();
     let called_off = BTreeSet::from_iter(&call_offs).len();
     assert!(called_off <= 4 && call_offs.len() <= 2 * called_off, "{call_offs:?}");
