@@ -1073,6 +1073,7 @@ the [known issues](../docs/known-issues.md).
 - [What the fixes of level 13 cost](runs/cost-of-level-13.md)
 - Earlier versions: [the baseline](runs/baseline.md), commit `d21590e`, and [the versions up to `80c4248`](runs/earlier-figures.md)
 - [What the first fixes of level 14 cost the main job](runs/cost-of-level-14.md)
+- [What shorter waits gain on one machine, and cost](runs/waiting-less.md)
 
 ### Compatibility
 

@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+/// As in S3.
+pub(crate) const MAX_KEY_BYTES: usize = 1024;
+/// The most keys in one batch of deletes, as in S3.
+pub(crate) const MAX_KEYS: usize = 1000;
+
 /// What clients may hold, and for how long.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {

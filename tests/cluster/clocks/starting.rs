@@ -76,7 +76,7 @@ async fn the_only_server_of_a_set_revives_nothing_by_its_slow_clock_and_serves_t
     listens(&cluster, 3).await;
     assert_eq!(send(cluster.endpoint(3), &endless, "GET", "key", &[]).await, 404);
     assert_eq!(verdict(|| Request::get(&url).signed(&key)).await, 404);
-    assert_eq!(verdicts().await, (503, 503));
+    assert_eq!(verdicts().await, (403, 403));
     cluster.start(&[4, 5]);
     eventually("both to be refused again", have_expired).await;
 }

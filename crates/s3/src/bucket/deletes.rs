@@ -9,13 +9,11 @@ use shardwright_api::{Condition, Key, Position, Refusal, Service};
 
 use crate::auth::access;
 use crate::auth::caller::Caller;
+use crate::limits::{MAX_KEY_BYTES, MAX_KEYS};
 use crate::object::deletion::Deletion;
 use crate::object::{conditions, version};
 use crate::reply::error::from_service;
 use crate::write::writer::Writer;
-
-pub const MAX_KEY_BYTES: usize = 1024;
-pub const MAX_KEYS: usize = 1000;
 
 /// The answer, and the position of the last delete that took effect.
 pub async fn delete_objects(

@@ -4,7 +4,7 @@
 
 pub mod config;
 mod cors;
-pub(crate) mod deletes;
+mod deletes;
 mod lifecycle;
 pub mod listing;
 pub mod modes;

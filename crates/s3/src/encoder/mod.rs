@@ -49,7 +49,7 @@ use self::named::Arriving;
 use self::overtaking::Races;
 use self::placing::{Crossed, MustBeLast, Placed};
 use crate::auth::token;
-use crate::bucket::deletes::MAX_KEY_BYTES;
+use crate::limits::MAX_KEY_BYTES;
 use crate::reply::Reply;
 use crate::request::head::{
     RESERVED, {self},

@@ -5,7 +5,7 @@ use shardwright_api::{Keyring, Op};
 
 use crate::auth::caller::Caller;
 use crate::auth::tenure;
-use crate::bucket::deletes::MAX_KEY_BYTES;
+use crate::limits::MAX_KEY_BYTES;
 use crate::request::query::Query;
 
 pub struct Scope {

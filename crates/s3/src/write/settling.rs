@@ -6,7 +6,7 @@ use shardwright_api::{CALL_OFF_HEADER, Command, Error, Key, Refusal, Service};
 
 use super::id::Once;
 use super::writer::{Writer, is_remembered};
-use crate::bucket::deletes::MAX_KEYS;
+use crate::limits::MAX_KEYS;
 use crate::reply::error::from_service;
 use crate::reply::{
     Reply, {self},
