@@ -34,7 +34,7 @@ We meant it to be less code, and it is more: the machine, its types and its driv
 
 A request's processor time at the front, as a share of `f2a1a64e`'s. Three fronts served the same requests in turn, at a few hundred a second, on three cores of a busy machine. Each cell has the range of three runs.
 
-| request | before the machine | with it, and with the spool's files | the same, both with one thread |
+| request | before the machine | with it, and with [a spool in files](../bugs/data-loss/killed-front-loses-its-spool.md) that was then taken out | the same, both with one thread |
 |---|---|---|---|
 | signed PUT of 4 KiB | 0.95 to 0.99 | 0.98 to 0.99 | 1.15 to 1.18 |
 | token's PUT of 64 KiB, on a new connection | 0.97 to 0.99 | 0.99 to 1.02 | 1.15 to 1.16 |
@@ -54,4 +54,4 @@ A seed has 60 writes to six keys, a spool of 1 MiB, and up to nine faults. It ta
 | The reserve is taken before the turn | 50 | A write that fits the spool is lost. |
 | A stop does not wait for writes that are not sent yet | 0 | Writes are left behind. |
 
-The last stands for a bug that was in the loop that accepts connections, which the simulation lacks. It missed [a deadlock of playlists](../bugs/availability/idle-put-holds-its-key.md) that a tester found, since it then had only one playlist. Pipelining, TLS and the spool's files are outside it too, and only tests with real sockets cover them.
+The last stands for a bug that was in the loop that accepts connections, which the simulation lacks. It missed [a deadlock of playlists](../bugs/availability/idle-put-holds-its-key.md) that a tester found, since it then had only one playlist. Pipelining and TLS are outside it too, and only tests with real sockets cover them.

@@ -99,10 +99,7 @@ impl<'a> Delivery<'a> {
                         self.tape.leave_to(&self.attempts[at].player).then_some(Event::Left(at));
                 }
                 Action::GiveTurn => self.tape.give_turn(),
-                Action::Forget => {
-                    (self.id, self.failed, self.ticket) = Default::default();
-                    self.write.inspect(|write| write.id.change(|id| *id = None));
-                }
+                Action::Forget => (self.id, self.failed, self.ticket) = Default::default(),
                 Action::Settle(settled) => break settled,
                 Action::Wait { tick_at, until, for_ticket } => {
                     let Delivery { servers, tape, attempts, line, ticket, .. } = self;

@@ -4,7 +4,7 @@
 //! that took it dies. The front runs beside the encoder, and does what a careful client would:
 //!
 //! 1. `conversation` reads requests as fast as they come, and answers them in order.
-//! 2. A body is recorded on a `tape`, whose memory comes from the `spool`. An encoder's that has to wait goes on the `shelf` too.
+//! 2. A body is recorded on a `tape`, whose memory comes from the `spool`.
 //! 3. `order` holds a write's end back until those that must precede it are stored.
 //! 4. Its `course` says when it is sent, and when it is settled. `delivery` plays the tape to one of the `servers` while it
 //!    is still being recorded, and to others if that one fails. All copies have one write id, so only one takes effect.
@@ -32,7 +32,6 @@ mod presence;
 mod recording;
 mod reply;
 mod servers;
-mod shelf;
 #[cfg(test)]
 mod simulation;
 mod spool;
@@ -42,7 +41,6 @@ mod watched;
 mod writer;
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -74,8 +72,6 @@ pub struct Options {
     pub domains: Vec<String>,
     /// The most memory for writes that no server has acknowledged.
     pub spool_bytes: usize,
-    /// Where encoders' writes that have to wait are kept too, for the next front to find.
-    pub spool_dir: Option<PathBuf>,
     /// The most clients' connections to a port.
     pub connections: usize,
     /// If given, only HTTPS is served.
@@ -89,16 +85,13 @@ pub async fn serve(
     options: Options,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let Options { listing, config, domains, spool_bytes, spool_dir, connections, https } = options;
+    let Options { listing, config, domains, spool_bytes, connections, https } = options;
     let servers = Arc::new(Servers::new(config));
     let listed = listing()?;
     servers.set(&listed, &[]).map_err(io::Error::other)?;
     let name = ids::name_of(listener.local_addr()?, &listed);
     let following = tokio::spawn(membership::follow(servers.clone(), listing, listed));
     let gateway = Arc::new(Gateway::new(name, domains, servers, spool_bytes));
-    if let Some(Err(error)) = spool_dir.as_ref().map(|it| gateway.open_shelf(it)) {
-        tracing::warn!(?spool_dir, %error, "the spool is only in memory, and is lost if the front is killed");
-    }
     let limits = Limits { connections, last_request_wait: LAST_REQUEST_WAIT, ..Limits::default() };
     let stop = async {
         stop.await;
@@ -188,7 +181,6 @@ mod tests {
             config: Config::new("", ""),
             domains: Vec::new(),
             spool_bytes: MIN_SPOOL_BYTES,
-            spool_dir: None,
             connections: 100,
             https: None,
         };

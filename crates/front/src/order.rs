@@ -67,11 +67,6 @@ pub struct Predecessors {
 }
 
 impl Predecessors {
-    /// For the writes that an earlier front has left. They come before all others.
-    pub fn of_found(number: usize) -> (Predecessors, Turn) {
-        (Predecessors { count: number as u64, ..Default::default() }, Turn { number: 0, before: 0 })
-    }
-
     pub async fn settled(&self) {
         for tape in self.segment.iter().chain(&self.playlist) {
             tape.settled().await;
@@ -200,10 +195,6 @@ impl Place {
 
     pub fn sender(&self) -> &[u8; 32] {
         &self.name.0
-    }
-
-    pub fn count(&self) -> u64 {
-        self.name.2
     }
 
     pub fn path(&self) -> &str {

@@ -157,10 +157,6 @@ impl Servers {
         self.usual_stall_ms.store(faded.max(stall.as_millis() as u64), Ordering::Relaxed);
     }
 
-    pub fn are_all_unhealthy(&self) -> bool {
-        self.members.read().servers.iter().all(|(_, server)| server.health() != Health::Good)
-    }
-
     pub fn count(&self, health: Health) -> usize {
         self.members.read().servers.iter().filter(|(_, server)| server.health() == health).count()
     }

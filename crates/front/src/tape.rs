@@ -442,12 +442,6 @@ impl Tape {
         self.0.lock().moved_at
     }
 
-    /// The body so far, unless some has been dropped.
-    pub fn pieces(&self) -> Option<Vec<Bytes>> {
-        let state = self.0.lock();
-        (state.dropped == 0).then(|| state.pieces.iter().cloned().collect())
-    }
-
     /// Waits for the whole body, and returns it. One that is cut or too large is returned in part.
     pub async fn text(&self) -> String {
         self.until(|state| state.end.is_some() || state.is_too_large()).await;

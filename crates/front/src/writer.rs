@@ -10,7 +10,6 @@ use crate::ids::{Ids, Sender, Slot, has_own_id};
 use crate::order::Place;
 use crate::reply::Teller;
 use crate::tape::Tape;
-use crate::watched::Watched;
 
 /// What all writes share.
 pub struct Writer {
@@ -25,8 +24,6 @@ pub struct Write<'a> {
     pub tape: &'a Tape,
     pub place: &'a Place,
     pub teller: &'a Teller,
-    /// The id that the front has given it.
-    pub id: &'a Watched<Option<HeaderValue>>,
 }
 
 impl Writer {
@@ -59,7 +56,6 @@ impl<'a> Write<'a> {
         }
         let mut slot = self.writer.ids.slot(Sender::of(self.head, self.place.sender(), repeat));
         let id = slot.new_id();
-        self.id.change(|noted| *noted = Some(id.clone()));
         Some((slot, id))
     }
 }

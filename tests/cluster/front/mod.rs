@@ -5,7 +5,6 @@ mod copies;
 mod doubts;
 mod idle;
 mod ids;
-mod kills;
 mod load;
 mod long_uploads;
 mod passing;

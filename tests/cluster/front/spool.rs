@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_api::Refusal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -12,7 +12,9 @@ use tokio::time::sleep;
 
 use super::Origin;
 use crate::harness::front::Front;
-use crate::harness::{BUCKET, KIB, MIB, Request, Site, Value, eventually, shardwright};
+use crate::harness::{
+    BUCKET, KIB, MIB, Request, Site, Value, eventually, expect_failure, shardwright,
+};
 
 #[tokio::test]
 async fn segments_are_stored_once_though_the_leader_is_frozen_and_then_wakes() {
@@ -179,6 +181,21 @@ async fn a_write_whose_id_is_too_old_gets_a_new_one_unless_it_may_have_taken_eff
     let answer = tokio::spawn(delete().send());
     assert_eq!(next_id(503, "there is no leader").await, next_id(503, &too_late).await);
     assert_eq!(answer.await.unwrap().0, 503);
+}
+
+#[tokio::test]
+async fn a_spooled_segment_outlives_its_front() {
+    let mut origin = Origin::new("").await;
+    let all = origin.cluster.all();
+    origin.cluster.kill(&all);
+    drop(origin.send(&origin.put("1.ts", b"frames")).await);
+    origin.front.until("spooled_writes", 1).await;
+    origin.front.process.signal(Signal::KILL);
+    origin.front = Front::start(&origin.cluster.site, "").await;
+    origin.cluster.start(&all);
+    origin.cluster.recovered().await;
+    let verdict = origin.stored("1.ts").await.map(drop).context("the segment is missing");
+    expect_failure("killed-front-loses-its-spool", "the segment is missing", verdict);
 }
 
 #[tokio::test]

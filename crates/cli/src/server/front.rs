@@ -36,10 +36,6 @@ pub struct Args {
     /// at most 256M, can be sent again.
     #[arg(long, value_name = "BYTES", default_value = "512M", value_parser = parse_bytes)]
     spool: usize,
-    /// Where to keep encoders' writes that have to wait, so that they outlast a front that is killed
-    /// [default: beside cluster.json]
-    #[arg(long, value_name = "DIR", env = "STATE_DIRECTORY")]
-    spool_dir: Option<PathBuf>,
     /// Serve HTTPS with the certificates in this PEM file. It is read again when it changes.
     #[arg(long, value_name = "FILE")]
     cert: Option<PathBuf>,
@@ -65,7 +61,6 @@ pub fn run(args: Args) -> Result<()> {
         listen,
         listen_encoders,
         spool: spool_bytes,
-        spool_dir,
         cert,
         key,
         domains,
@@ -83,8 +78,6 @@ pub fn run(args: Args) -> Result<()> {
     let (_, config) = connect.resolve_keyless()?;
     logging::start(if log_json { LogFormat::Json } else { LogFormat::Text }, LogLevel::Info);
     let has_panicked = process::prepare_to_outlive_panics();
-    let spool_dir = spool_dir.or_else(|| Some(connect.cluster_file_path()?.parent()?.into()));
-    let spool_dir = spool_dir.map(|it| it.join(format!("spool-{listen}")));
     let listing: Addresses =
         Arc::new(move || Ok(connect.resolve_keyless().map_err(io::Error::other)?.0));
     let ports = 1 + usize::from(listen_encoders.is_some());
@@ -93,7 +86,6 @@ pub fn run(args: Args) -> Result<()> {
         config,
         domains,
         spool_bytes,
-        spool_dir,
         connections: Limits::default()
             .connections
             .min(process::open_file_limit() / FILES_PER_CLIENT / ports),
@@ -128,7 +120,7 @@ async fn serve(
             () = hang_up => {}
             _ = has_panicked.changed() => {}
         }
-        info!("stopping once the spool is empty; a second signal ends it at once");
+        info!("stopping once the spool is empty; a second signal abandons it");
         drop(stop);
         while signals.count() < 2 {
             signals.next().await;

@@ -28,7 +28,6 @@ use crate::metrics::Metrics;
 use crate::order::{Order, Predecessors, SILENCE_PERIOD};
 use crate::reply::{Pieces, Reply};
 use crate::servers::Servers;
-use crate::shelf::Shelf;
 use crate::spool::Spool;
 use crate::tape::Recorder;
 use crate::writer::Writer;
@@ -55,7 +54,6 @@ pub struct Gateway {
     pub stopped_at: OnceLock<Instant>,
     servers: Arc<Servers>,
     pub spool: Arc<Spool>,
-    shelf: OnceLock<Shelf>,
     writer: Writer,
     metrics: Metrics,
     /// When the present second began, and its warnings.
@@ -100,7 +98,6 @@ impl Gateway {
             writer: Writer::new(name),
             servers,
             spool: Spool::new(spool_bytes),
-            shelf: OnceLock::new(),
             metrics: Metrics::new(),
             warnings: Mutex::new((Instant::now(), 0)),
         }
@@ -192,15 +189,6 @@ impl Gateway {
         }
     }
 
-    fn may_warn(&self) -> bool {
-        let mut warnings = self.warnings.lock();
-        if warnings.0.elapsed() >= Duration::from_secs(1) {
-            *warnings = (Instant::now(), 0);
-        }
-        warnings.1 += 1;
-        warnings.1 <= WARNINGS_PER_S
-    }
-
     /// An encoder reads no answer, so this is the only trace of a write that has failed.
     fn count(&self, path: &str, reply: &Reply) {
         if reply.status.is_success() {
@@ -210,7 +198,12 @@ impl Gateway {
             StatusCode::PRECONDITION_FAILED | StatusCode::MISDIRECTED_REQUEST
         ) {
             self.metrics.failed_writes.inc();
-            if self.may_warn() {
+            let mut warnings = self.warnings.lock();
+            if warnings.0.elapsed() >= Duration::from_secs(1) {
+                *warnings = (Instant::now(), 0);
+            }
+            warnings.1 += 1;
+            if warnings.1 <= WARNINGS_PER_S {
                 tracing::warn!(
                     event = "upload_failed",
                     path = proxying::without_secrets(path),
