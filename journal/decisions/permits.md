@@ -35,6 +35,7 @@ A permit that lasted until a client had read the last byte would let that client
 - A body first booked the inbound link for all that it had declared, so heads alone could book all of it. It now books 128 KiB, and then four times what has arrived.
 - We read refused bodies at the pace of the link's lowest class. That changed nothing: 31% of the peak was stored, against 33. A client that has left cannot be noticed behind its body, so all were read in the end.
 - We then discarded a body only if that class had its turn at once. Its guaranteed part let through so many that 60 of 110 MB read were discarded. A body is now discarded only on an idle link.
+- Once packs could wait for 60 ms on an idle processor, that wait made writes on disks of 150 ms late by turns, and 3 of 6 seeds refused slowly. `pack_wait_ms` no longer counts.
 
 ## Figures
 

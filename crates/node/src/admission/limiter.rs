@@ -249,7 +249,7 @@ impl Permit {
         let (Some((started_at, _)), spread) = (self.start, &mut *self.spread.lock()) else {
             return;
         };
-        let took = self.limiter.context.env.since(started_at);
+        let took = self.write_time(started_at);
         let time = (took / 2).max(*spread.most_time.get_or_insert(took));
         match (reach, spread.turn.take_if(|_| reach == Reach::Cover)) {
             (Reach::Most, _) => spread.turn.iter_mut().for_each(Turn::leave_link),
@@ -259,6 +259,12 @@ impl Permit {
                 spread.time = Some(Duration::ZERO);
             }
         }
+    }
+
+    /// A write may have waited for a fuller pack, which says nothing about the cluster.
+    fn write_time(&self, started_at: Moment) -> Duration {
+        let Context { env, settings, .. } = &*self.limiter.context;
+        env.since(started_at).saturating_sub(Duration::from_millis(settings.pack_wait_ms))
     }
 
     /// Notes that a write has ended after its client left. If it was late, it narrows the window whatever the pace
@@ -296,7 +302,10 @@ impl Drop for Permit {
         let context = &self.limiter.context;
         let now = context.env.now();
         let took = now - started_at;
-        let latency = self.spread.get_mut().time.map_or(took, |it| it.max(took / TARGETS_IN_WRITE));
+        let spread_time = self.spread.get_mut().time;
+        let latency =
+            spread_time.map_or(took, |it| it.max(self.write_time(started_at) / TARGETS_IN_WRITE));
+
         let network_time = ROUND_TRIPS * context.peers.least_round_trip();
         let left_bytes = self.limiter.in_flight.used_bytes() - self.place.bytes();
         self.limiter.update(|state| {
