@@ -12,7 +12,7 @@ Admission counted an estimate at the door, and [the work escaped it](escaped-wor
 | `Limiter::force`, for a body that had lost its permit and for a read whose shortcut had failed | Both wait, before all new requests (`fair::Permit::grow_first`). |
 | the 200 ms for which a stalled body kept its permit | It keeps none once it is found waiting for its client. |
 | hedges and rebuilds, which were only charged to the inbound link | [They wait for it.](../bugs/availability/whole-extents-move-the-lead.md) |
-| answers, listings, single deletes and short records | [They take permits.](../bugs/availability/answers-had-no-permits.md) The memory of writes without a value is a part of their record's permit. |
+| answers, listings and single deletes | [They take permits.](../bugs/availability/answers-had-no-permits.md) The memory of writes without a value is a part of their record's permit. |
 | a large new record | [It is rationed.](../bugs/availability/large-record-deposes-leaders.md) |
 | shares on their way to the slower disks, unless covers had lately been late | [A turn lasts until its cover.](../bugs/availability/starved-holders-make-a-line.md) |
 | bodies that came unasked, and the rest of refused ones | They wait for the inbound link in an overload. If it is full, a refused one's connection is reset. |
@@ -54,6 +54,18 @@ A permit that lasted until a client had read the last byte would let that client
 
 The links of 20 Mbit/s and less [were not paced before](../bugs/availability/slowest-links-were-not-measured.md), which may be most of the gain in those rows. Those of 8 and 10 were given `link_mbit` afterwards; without it they do as badly as before. The listings' keys were made longer in between, since boto3 could not parse enough of them.
 
+## What a tester found
+
+A model attacked the first version on real servers, and found five regressions. The figures above predate their fixes, which matters most for empty values and listings.
+
+| regression | fix |
+|---|---|
+| Short records of values waited behind other buckets' batch deletes, and an encoder lost 13 of 50 small segments. | They take no permit, as before. Single deletes have a window of their own. |
+| Tiny puts took the limiter's permit and the record's in both orders, and stood still for 4 s at a time. | The same, and a value holds nothing while it waits for its record. |
+| The porch went by address over HTTPS, so one key's crowd held that address's probes and encoders for 3 s. | Withdrawn. |
+| Long downloads always went before new reads of their credential. | Only a download's first MiB does. |
+| A listing kept 8 MB of the documents' memory while it waited for the link. | It keeps only its answer. |
+
 ## What we tried away
 
 **The turnstile stays.** The limiter's floor is seconds of work for a slow link or disk, and it sheds the newest requests.
@@ -71,5 +83,6 @@ The links of 20 Mbit/s and less [were not paced before](../bugs/availability/slo
 - **Bodies that come unasked still fill a link.** The kernel takes 128 KB of each before we have seen its head, and a client that repeats makes two or three attempts. For 64 KB that alone is more than the link carries. Only a smaller window in the kernel could hold them back.
 - **Disks that are all too slow.** With `--mbit 0 --device 3` and fresh keys, our client had 87 and 89% stored before, and 105 and 86% after; boto3 had 84%, and then 72 and 75%. With either build the rate can halve after 10 s.
   The disks' batches have then grown to a second, so some holders count as stragglers. In one run 76 packs took further layers, and 12 needed them. Further layers should enlarge a write's turn, and do not.
+- A bulk body that stalls still books a whole pack of the inbound link.
 - The leader does not admit records itself, so the gateways' first batches of deletes all come together.
 - Only a fragment of an old value is dropped once its reader has gone. Values that are read while they are written are not paced.

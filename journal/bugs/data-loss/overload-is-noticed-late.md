@@ -14,7 +14,7 @@
 
 **What is left.** The simulator has no processor time, and its links carry no client's body. [Servers with few cores](../availability/overload-on-few-cores.md) have a fix of their own. These cases remain:
 
-- Attempts alone can fill the cores. [The porch](../backups/attempts-fill-the-cores.md) prevents that for signed uploads, and over HTTPS it goes by their address. It leaves alone tokens, since an encoder repeats nothing,
+- Attempts alone can fill the cores. [The porch](../backups/attempts-fill-the-cores.md) prevents that for signed uploads over plain HTTP. Going by their address over HTTPS held up encoders and probes, and was withdrawn. It leaves alone tokens, since an encoder repeats nothing,
   and presigned URLs, since one's holder must not get the others refused.
   In one run each over plain HTTP, such a crowd with tokens, and one with presigned URLs, had no write acknowledged from the fifth second on. They have no test yet.
 - One value in flight at each gateway may already take longer than clients wait, as with 25 servers on one core. That has no test.

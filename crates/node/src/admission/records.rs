@@ -22,9 +22,14 @@ use super::limiter::ROUND_TRIPS;
 
 /// The memory for such writes. The link's window is scaled to this, and a permit has whichever part is larger.
 const MEMORY_BYTES: u64 = 32 << 20;
+/// A write's record is usually a fraction of this, and the limiter counts it with the request.
+const LONG_BYTES: u64 = 1024;
+
 pub(crate) struct RecordAdmission {
     context: Arc<Context>,
-    in_flight: Arc<Semaphore>,
+    /// For single writes, and for batches and long values' records. One of those may fill the window many
+    /// times, and an encoder's delete must not wait for that.
+    in_flight: [Arc<Semaphore>; 2],
 }
 
 /// A record's place among those in flight, until this is dropped.
@@ -38,18 +43,18 @@ pub(crate) struct RecordPermit {
 
 impl RecordAdmission {
     pub(crate) fn new(context: &Arc<Context>) -> RecordAdmission {
-        let in_flight = Semaphore::new(MEMORY_BYTES, Sharing::SoftThreshold(2.0));
+        let in_flight = [(); 2].map(|()| Semaphore::new(MEMORY_BYTES, Sharing::SoftThreshold(2.0)));
         RecordAdmission { context: context.clone(), in_flight }
     }
 
-    /// Admits the record of a value, if that costs the leader more than the value costs its gateway.
+    /// Admits the record of a value, if that is long and costs the leader more than the value costs its gateway.
     pub(crate) async fn admit_for_value(
         &self,
         client: Client,
         bytes: u64,
         value_bytes: u64,
     ) -> Result<Option<RecordPermit>> {
-        let is_dear = bytes * u64::from(voters(&self.context)) > value_bytes;
+        let is_dear = bytes >= LONG_BYTES && bytes * u64::from(voters(&self.context)) > value_bytes;
         if is_dear { self.admit(client, 0, bytes).await.map(Some) } else { Ok(None) }
     }
 
@@ -69,7 +74,8 @@ impl RecordAdmission {
         let of_link =
             MEMORY_BYTES as f64 * link_time.div_duration_f64(good_time(&self.context) / voters);
         let weight = (writes as u64 * WRITE_OVERHEAD_BYTES).max(of_link as u64);
-        let mut place = self.in_flight.permit(client);
+        let mut place =
+            self.in_flight[usize::from(writes != 1 && bytes >= LONG_BYTES)].permit(client);
         env.timeout(settings.request_timeout() / 2, place.grow(weight))
             .await
             .ok_or(Error::Overloaded)?;

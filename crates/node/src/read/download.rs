@@ -135,6 +135,9 @@ impl DownloadStream {
         }
         let (reader, client) = (self.reader.clone(), self.client);
         let weight = (bytes + self.owed_bytes).min(Transfer::PIECE_BYTES as u64) as usize;
+        // A long download takes turns with new reads, or it would keep them out until its end.
+        let start_bytes = self.reader.context.settings.pack_bytes / PACKS_IN_SEGMENT;
+        let goes_first = self.bytes - self.owed_bytes <= start_bytes;
         let state = (VecDeque::from(pieces), link.transfer(rank, bytes));
         let next = move |(mut pieces, mut transfer): (VecDeque<Bytes>, Transfer)| {
             let (limiter, env) = (reader.answers_for(rank).clone(), reader.context.env.clone());
@@ -146,7 +149,10 @@ impl DownloadStream {
                 };
                 let bytes = piece.len() as u64;
                 let mut turn = Box::pin(async move {
-                    let _permit = limiter.resume(client, weight).await;
+                    let _permit = match goes_first {
+                        true => limiter.resume(client, weight).await,
+                        false => limiter.wait_for(client, weight).await,
+                    };
                     transfer.take(bytes).await;
                     transfer
                 });

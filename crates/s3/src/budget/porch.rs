@@ -8,15 +8,11 @@
 //! pass, waits with nothing read. If the crowd outlasts the wait, it gets `SlowDown`. That costs little more
 //! than its handshake, so the time that is wasted stays in proportion to the work that is done.
 //!
-//! Behind TLS the key is not known before the handshake, which is the costly part. So there the crowd is an address's,
-//! and a connection that outlasts the wait is served.
-//!
 //! Nothing else waits here. In particular an encoder does not, which hangs up on writes that must be stored.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::mem::MaybeUninit;
-use std::net::IpAddr;
 use std::sync::LazyLock;
 use std::task::{Context, Waker};
 use std::time::Duration;
@@ -87,24 +83,21 @@ pub enum Verdict {
 pub struct Visit<'a>(Option<(&'a Porch, Signer)>);
 
 impl Porch {
-    /// Watches an authorised request, and takes its address if it has come over TLS.
-    pub fn visit(&self, head: &Parts, secure: Option<IpAddr>) -> Visit<'_> {
+    /// Watches an authorised request.
+    pub fn visit(&self, head: &Parts) -> Visit<'_> {
         let target = head.uri.path_and_query().map_or("", |it| it.as_str());
         let is_upload = is_upload(head.method.as_str(), target);
         let authorization = head.headers.get(AUTHORIZATION).filter(|_| is_upload);
         let token = head.headers.get(SESSION_TOKEN).map(HeaderValue::as_bytes);
-        let signer = authorization.and_then(|it| Signer::of(it.as_bytes(), token));
-        Visit(signer.map(|signer| (self, secure.map_or(signer, Signer::at))))
+        Visit(authorization.and_then(|it| Some((self, Signer::of(it.as_bytes(), token)?))))
     }
 
     /// Keeps a new connection waiting, if it is one too many of a crowd. Its first bytes have come, and some
     /// may have been `read` already.
-    pub async fn wait(&self, read: &[u8], stream: &TcpStream, secure: Option<IpAddr>) -> Verdict {
+    pub async fn wait(&self, read: &[u8], stream: &TcpStream) -> Verdict {
         let began = Instant::now();
-        let upload =
-            || secure.map(|it| (Signer::at(it), false)).or_else(|| peek_upload(read, stream));
         if hang_up(stream).now_or_never().is_some()
-            && upload().is_some()
+            && peek_upload(read, stream).is_some()
             && self.left_unread.lock().add(began).end_of_crowd(began).is_some()
         {
             return Verdict::HasLeft;
@@ -112,13 +105,13 @@ impl Porch {
         if self.accounts.lock().is_empty() {
             return Verdict::Serve;
         }
-        let upload = upload().filter(|&(key, _)| !self.lets_in(key, began));
+        let upload = peek_upload(read, stream).filter(|&(key, _)| !self.lets_in(key, began));
         let Some((key, is_append)) = upload else { return Verdict::Serve };
         let first_end = self.end_of_crowd(key, began);
         while let Some(end) = self.end_of_crowd(key, Instant::now()) {
             if began.elapsed() >= WAIT {
                 // Waste that has not gone on, as from a client that was killed, gets nobody refused.
-                let goes_on = Some(end) > first_end && secure.is_none();
+                let goes_on = Some(end) > first_end;
                 return if goes_on { Verdict::Refuse { is_append } } else { Verdict::Serve };
             }
             if timeout_at(end.min(began + WAIT), hang_up(stream)).await.is_ok() {
@@ -156,14 +149,9 @@ impl Porch {
     }
 }
 
-static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-
 impl Signer {
-    fn at(address: IpAddr) -> Signer {
-        Signer(HASHER.hash_one(address))
-    }
-
     fn of(authorization: &[u8], session_token: Option<&[u8]>) -> Option<Signer> {
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
         let token = session_token.filter(|it| it.starts_with(SESSION_TOKEN_PREFIX.as_bytes()));
         Some(Signer(HASHER.hash_one((access_key(authorization)?, token))))
     }

@@ -128,14 +128,14 @@ impl Dispatcher {
                     | Operation::Multipart(..)
             );
         let reply = self.carry_out(operation, request, caller, payload, document).await?;
-        // Its memory is its permit, so only a few wait here.
-        if is_listing && let Some(answer) = reply.body().bytes() {
-            self.service.await_link(Way::Out, answer.len() as u64).await;
-        }
-        Ok(match memory {
+        let reply = match memory {
             Some(memory) => documents::attach(memory, reply),
             None => reply,
-        })
+        };
+        if is_listing && let Some(bytes) = reply.body().bytes().map(|answer| answer.len()) {
+            self.service.await_link(Way::Out, bytes as u64).await;
+        }
+        Ok(reply)
     }
 
     /// Every operation but PUT, GET and DELETE is boxed, so that the future stays small for those

@@ -71,7 +71,7 @@ use crate::write::{id, settling};
 pub struct Router {
     service: Arc<dyn Service>,
     domains: Vec<String>,
-    pub(crate) is_https: bool,
+    is_https: bool,
     region: Option<HeaderValue>,
     authenticator: Authenticator,
     dispatcher: Dispatcher,
@@ -510,8 +510,7 @@ impl Router {
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
         let bearer = (request.reads() && request.query.has("versionId")).then(|| caller.clone());
         modes::check_write(service, request, &mut payload).await?;
-        let address = payload.connection().client_address();
-        let visit = self.budgets.porch.visit(head, self.is_https.then_some(address));
+        let visit = self.budgets.porch.visit(head);
         let mut outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
         visit.end(&outcome);
         if let Some(Grantee::Token(token)) = payload.grantee

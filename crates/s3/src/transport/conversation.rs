@@ -67,8 +67,8 @@ impl Host for Router {
         Some(self)
     }
 
-    async fn receive(&self, read: &[u8], stream: &TcpStream, from: IpAddr) -> Reception {
-        match self.budgets.porch.wait(read, stream, self.is_https.then_some(from)).await {
+    async fn receive(&self, read: &[u8], stream: &TcpStream) -> Reception {
+        match self.budgets.porch.wait(read, stream).await {
             Verdict::Serve => Reception::Serve,
             Verdict::HasLeft => Reception::Close,
             Verdict::Refuse { is_append } => {

@@ -43,13 +43,8 @@ pub trait Host: Send + Sync + 'static {
         None
     }
 
-    /// Keeps a new connection waiting, if need be. Some of its bytes may have been `read` already.
-    fn receive(
-        &self,
-        _read: &[u8],
-        _stream: &TcpStream,
-        _from: IpAddr,
-    ) -> impl Future<Output = Reception> + Send {
+    /// Keeps a new plain connection waiting, if need be. Some of its bytes may have been `read` already.
+    fn receive(&self, _read: &[u8], _stream: &TcpStream) -> impl Future<Output = Reception> + Send {
         async { Reception::Serve }
     }
 

@@ -194,22 +194,24 @@ async fn serve_connection(
         connection.attribute_to_address(source);
     }
 
-    let reception = tokio::select! {
-        biased;
-        reception = host.receive(&opening.unread, &stream, connection.client_address()) => reception,
-        () = close_signal.wait() => Reception::Serve,
-    };
-    match reception {
-        Reception::Serve => {}
-        Reception::Close => return,
-        Reception::Answer(answer) => {
-            // A client that has left answers with a reset, and then its body need not be discarded.
-            if stream.write_all(&answer).await.is_ok()
-                && timeout(ROUND_TRIP, hang_up(&stream)).await.is_err()
-            {
-                close(stream, limits, close_signal).await;
+    if https.is_none() {
+        let reception = tokio::select! {
+            biased;
+            reception = host.receive(&opening.unread, &stream) => reception,
+            () = close_signal.wait() => Reception::Serve,
+        };
+        match reception {
+            Reception::Serve => {}
+            Reception::Close => return,
+            Reception::Answer(answer) => {
+                // A client that has left answers with a reset, and then its body need not be discarded.
+                if stream.write_all(&answer).await.is_ok()
+                    && timeout(ROUND_TRIP, hang_up(&stream)).await.is_err()
+                {
+                    close(stream, limits, close_signal).await;
+                }
+                return;
             }
-            return;
         }
     }
     // These fail only on a connection that is already dead, which the first read will notice.
