@@ -83,7 +83,7 @@ The switches changed every 2 or 4 s within one cluster, so figures compare only 
 | one uncommitted | 169; 679 | 9.5 |
 | both of those | 160; 367 | 9.4 |
 
-That cost does not grow with the load, so at 7,000 writes a second it should be about 4%. We had expected rounds to slow down by themselves on full processors, but Raft's tasks are urgent, and they hardly do.
+We projected 4% at 7,000 writes a second from that. But with the changes to packs and thrift, [a fifth more was measured](../runs/waiting-less.md), and the rounds were not timed alone there. We had expected rounds to slow down by themselves on full processors, but Raft's tasks are urgent, and they hardly do.
 If processor time matters more one day, allow only one round of writes to be unconfirmed. That saves half of the cost for half a millisecond.
 
 ## What stands in the way
