@@ -1090,3 +1090,4 @@ the [known issues](../docs/known-issues.md).
 - [A search of fresh seeds, with level 13](runs/seeds-of-level-13.md)
 - [Trying to break the last changes of level 13](runs/breaking-the-last-changes.md)
 - [Searching for bugs, before and after the first fixes of level 14](runs/searching-level-14.md)
+- [Searching for bugs, before and after the permits, the front's state machine and the fold](runs/searching-the-redesigns.md)
