@@ -63,7 +63,7 @@ A model attacked the first version on real servers, and found five regressions. 
 | Short records of values waited behind other buckets' batch deletes, and an encoder lost 13 of 50 small segments. | They take no permit, as before. Single deletes have a window of their own. |
 | Tiny puts took the limiter's permit and the record's in both orders, and stood still for 4 s at a time. | The same, and a value holds nothing while it waits for its record. |
 | The porch went by address over HTTPS, so one key's crowd held that address's probes and encoders for 3 s. | Withdrawn. |
-| Long downloads always went before new reads of their credential. | Only a download's first MiB does. |
+| Long downloads always went before new reads of their credential. | Only a download's first MiB does, and an answer of up to 128 KiB is not shed for the link. |
 | A listing kept 8 MB of the documents' memory while it waited for the link. | It keeps only its answer. |
 
 ## What we tried away

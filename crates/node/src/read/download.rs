@@ -76,7 +76,8 @@ impl DownloadStream {
         bytes: u64,
         rank: Rank,
     ) -> Result<Option<DownloadStream>> {
-        if reader.context.peers.outbound.is_paced() && bytes >= SMALL_BYTES {
+        // An answer of one piece asks no more of the link than each download that is under way.
+        if reader.context.peers.outbound.is_paced() && bytes > Transfer::PIECE_BYTES as u64 {
             reader.answers_for(rank).admit(client, 0).await?;
         }
         if bytes > reader.context.settings.pack_bytes {
