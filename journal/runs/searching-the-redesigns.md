@@ -40,7 +40,9 @@ Those testers read the altered tests, and found these. The rest were as strict.
 
 ## Seeds that failed on the way
 
-Any change to the servers gives each seed another course. These two failed at `1a3b30c5`, and were not traced.
+Any change to the servers gives each seed another course.
 
-- With `trust_disks`, seed 119 ended with a voter that waits for room for a snapshot. That looks like [the known issue](../bugs/wrong-answers/no-room-for-a-second-index.md), but the run did not recognise its cause.
-- `a_source_releases_its_tables_when_the_receiver_dies`, 5:3, copied 1.47 times the index, where 1.4 is allowed. The whole index had been rewritten meanwhile.
+- With `trust_disks`, seed 119 of `1a3b30c5` ended with a voter that waits for room for a snapshot. That looks like [the known issue](../bugs/wrong-answers/no-room-for-a-second-index.md), but the run did not recognise its cause. It was not traced.
+- `a_source_releases_its_tables_when_the_receiver_dies`, 5:3, copied 1.47 times the index, where 1.4 is allowed. After its restart the voter had received 224,328 bytes for a checkpoint of 220,881, so nothing was wasted. The index had grown by about a seventh while it was down, and the test counted that as waste. It no longer does, and so allows that much more than it did.
+- `trusting_a_cached_value_is_caught` found its flaw in none of 500 seeds. Half of all cached values now get a flipped bit, where at most an eighth did.
+- By their author's runs, `a_large_tail_that_several_followers_hold…` fails in 1 of 200 seeds, and `a_source_whose_disk_is_slow_again…` failed in 1 of 36 on an interim build. Neither was traced.

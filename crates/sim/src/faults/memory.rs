@@ -9,12 +9,17 @@ use crate::trace::count;
 /// The chance of a flip is one in this many, and falls with each that the site has had. So a value of
 /// many packs, or a pack of many layers, is stored in the end.
 const FIRST_ODDS: usize = 8;
+/// A flip in a cache holds nothing up, and few cached values are read again.
+const CACHE_ODDS: usize = 2;
 
 pub fn flips(seed: u64) -> Chooser {
     let mut rng = SimRng::new(!seed);
     let mut earlier = Vec::new();
     Box::new(move |site, bits| {
-        let odds = FIRST_ODDS << earlier.iter().filter(|&&it| it == site).count();
+        let odds = match site {
+            Site::Cache => CACHE_ODDS,
+            _ => FIRST_ODDS << earlier.iter().filter(|&&it| it == site).count(),
+        };
         if bits == 0 || rng.below(odds) > 0 {
             return None;
         }
