@@ -964,6 +964,7 @@ the [known issues](../docs/known-issues.md).
 - [An empty disk beside a voter with a backlog stopped every put](bugs/availability/empty-disk-beside-a-backlog.md)
 - [A voter that had missed the raise to level 14 kept no backlog](bugs/availability/missed-raise-stalls-the-majority.md)
 - [A restarted survivor of a set with no majority knew no time](bugs/availability/survivor-knows-no-time.md)
+- [Stalled imports book the inbound link](bugs/availability/stalled-imports-book-the-link.md) (open)
 - [A leader stood again for a follower that had just stalled](bugs/availability/renewal-for-a-stalled-follower.md)
 
 ### Live video

@@ -229,11 +229,11 @@ fn new_segments_overtake_a_crowd_that_reads_old_values() {
 }
 
 /// Deletes 1,000 keys that cannot be compressed to nothing.
-async fn delete_batch(cluster: &Cluster, through: u64) -> Result<()> {
+pub(super) async fn delete_batch(cluster: &Cluster, bucket: &str, through: u64) -> Result<()> {
     let mut rng = cluster.world.with_rng(SimRng::fork);
     let delete = |_| {
         let key = (0..110).map(|_| char::from(b'a' + rng.below(16) as u8)).collect();
-        let key = Key { bucket: PERMANENT_BUCKET.into(), key };
+        let key = Key { bucket: bucket.into(), key };
         Command::Delete { key, condition: Condition::Always }
     };
     let deletes = Vec::from_iter((0..1000).map(delete));
@@ -246,7 +246,7 @@ async fn delete_batch(cluster: &Cluster, through: u64) -> Result<()> {
 fn a_flood_of_batch_deletes_is_shed_and_harms_no_write() {
     run_on_sizes(&[(5, 2)], behind(50), |cluster| async move {
         prepare(&cluster, 0, 0).await;
-        let deletes = offer(&cluster, (25, 8), |it| delete_batch(&cluster, it));
+        let deletes = offer(&cluster, (25, 8), |it| delete_batch(&cluster, PERMANENT_BUCKET, it));
         let deletes = beside_an_encoder(&cluster, (12, Duration::from_secs(1)), deletes).await;
         assert!(count_done(&deletes) >= 80, "only {} are done", count_done(&deletes));
         assert!(deletes.iter().all(|it| matches!(it, Ok(()) | Err(Error::Overloaded))));

@@ -67,6 +67,7 @@ mod shedding;
 mod slow_failovers;
 mod slow_servers;
 mod slow_sources;
+mod small_requests;
 mod snapshots;
 mod stalls;
 mod starved_gateways;
