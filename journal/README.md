@@ -966,6 +966,7 @@ the [known issues](../docs/known-issues.md).
 - [A restarted survivor of a set with no majority knew no time](bugs/availability/survivor-knows-no-time.md)
 - [Stalled imports book the inbound link](bugs/availability/stalled-imports-book-the-link.md) (open)
 - [A leader stood again for a follower that had just stalled](bugs/availability/renewal-for-a-stalled-follower.md)
+- [Long downloads on a full link get their credential's other reads refused](bugs/availability/long-downloads-shut-out-reads.md)
 
 ### Live video
 

@@ -43,6 +43,6 @@ Those testers read the altered tests, and found these. The rest were as strict.
 Any change to the servers gives each seed another course.
 
 - With `trust_disks`, seed 119 of `1a3b30c5` ended with a voter that waits for room for a snapshot. That looks like [the known issue](../bugs/wrong-answers/no-room-for-a-second-index.md), but the run did not recognise its cause. It was not traced.
-- `a_source_releases_its_tables_when_the_receiver_dies`, 5:3, copied 1.47 times the index, where 1.4 is allowed. After its restart the voter had received 224,328 bytes for a checkpoint of 220,881, so nothing was wasted. The index had grown by about a seventh while it was down, and the test counted that as waste. It no longer does, and so allows that much more than it did.
+- `a_source_releases_its_tables_when_the_receiver_dies`, 5:3, copied 1.47 times the index, where 1.4 is allowed. After its restart the voter had received 224,328 bytes for a checkpoint of 220,881, so nothing was wasted. We first blamed the index's growth, wrongly. The voter had kept no table, and the test took the first that it was sent again for a kept one, and so counted it twice. The limit is unchanged.
 - `trusting_a_cached_value_is_caught` found its flaw in none of 500 seeds. Half of all cached values now get a flipped bit, where at most an eighth did.
 - By their author's runs, `a_large_tail_that_several_followers_hold…` fails in 1 of 200 seeds, and `a_source_whose_disk_is_slow_again…` failed in 1 of 36 on an interim build. Neither was traced.

@@ -98,6 +98,11 @@ impl<'a> Line<'a> {
         }
     }
 
+    /// Each that waits takes a descriptor, as an open one does.
+    pub fn set_capacity(&mut self, capacity: usize) {
+        self.capacity = capacity;
+    }
+
     /// Whether no connection can be accepted.
     pub fn is_full(&self) -> bool {
         self.intake == 0 || self.waiting.len() >= self.capacity

@@ -58,6 +58,8 @@ pub async fn accept(
     let port = Arc::<Port>::default();
     let mut door = Door::new(&listener, host.arrivals().clone(), port.clone())?;
     let mut line = Line::new(limits.connections, &port, host.steward());
+    // Some must be able to wait even at the limit, since only a new connection displaces an idle one.
+    let spare_places = limits.connections.div_ceil(32);
     let mut open = |connections: &mut Connections, Visitor { stream, peer, round }| {
         let stream = match TcpStream::from_std(stream) {
             Ok(stream) => stream,
@@ -76,13 +78,16 @@ pub async fn accept(
     };
     loop {
         let next = async {
-            if connections.are_too_many() || line.is_full() {
+            let are_too_many = connections.are_too_many();
+            line.set_capacity(connections.room() + spare_places);
+            if are_too_many || line.is_full() {
                 door.shut();
             }
             connections.enforce_limit().await;
             // The door's round would be spoilt if it were cancelled, so that is done only at the limit.
             let mut accept = pin!(door.accept(&listener));
             loop {
+                line.set_capacity(connections.room() + spare_places);
                 let has_room = !line.is_full();
                 tokio::select! {
                     biased;

@@ -105,11 +105,10 @@ fn a_crowd_of_tiny_puts_never_stands_still(key_bytes: usize, empty_one_in: u64) 
 }
 
 /// All have one credential, as viewers behind a cache do. The downloads fill the link for over 10 s.
-#[test]
-fn long_downloads_shut_out_no_short_read() {
-    run_on_sizes(&[(3, 2)], behind(50), |cluster| async move {
+fn read_beside_long_downloads(size: u64) {
+    run_on_sizes(&[(3, 2)], behind(50), move |cluster| async move {
         let (cluster, long) = (&cluster, prepare(&cluster, 1, 4_000_000).await[0]);
-        let short = Value { seed: 1, size: 100_000 };
+        let short = Value { seed: 1, size };
         put(cluster, 0, short, false).await.unwrap();
         cluster.sleep(Duration::from_secs(10)).await;
         get(cluster, 0, long, 0..long.size).await.unwrap();
@@ -124,6 +123,18 @@ fn long_downloads_shut_out_no_short_read() {
         };
         let (times, _) = join(reads, join_all((0..50).map(download))).await;
         assert_all_within(&times, Duration::from_secs(4), "the short reads");
+    });
+}
+
+#[test]
+fn long_downloads_shut_out_no_short_read() {
+    read_beside_long_downloads(100_000);
+}
+
+#[test]
+fn long_downloads_shut_out_no_read_of_a_segment() {
+    super::expect_failure("long-downloads-shut-out-reads", "the short reads", || {
+        read_beside_long_downloads(200_000);
     });
 }
 

@@ -298,7 +298,7 @@ fn a_source_releases_its_tables_when_the_receiver_dies() {
 
 /// The receiver stays down until its source has released the snapshot. A finished table that the source
 /// replaces meanwhile must be sent again, like those that were under way. Both kinds together count as
-/// 0.3 of a copy at most, which leaves a tenth for all other waste. What the index has grown by is no waste.
+/// 0.3 of a copy at most, which leaves a tenth for all other waste.
 async fn outlast_the_source(cluster: Arc<Cluster>) {
     copy(
         &cluster,
@@ -313,8 +313,8 @@ async fn outlast_the_source(cluster: Arc<Cluster>) {
             let deadline = cluster.world.now() + Duration::from_secs(60);
             let held = || progress(&cluster, receiver).map_or(0, |it| it.copied_bytes);
             until(&cluster, || held() > 0).await;
-            let kept = held();
-            let offered_bytes = progress(&cluster, receiver).expect("it is copying").total_bytes;
+            // If it has kept nothing, that is the first table which it has been sent again.
+            let kept = held().saturating_sub(received_bytes(&cluster, receiver) as u64);
             // By then the source has deleted the tables that it no longer offers.
             until(&cluster, || counted(INSTALLS) == 1).await;
             let now = tables(&cluster, source);
@@ -326,8 +326,7 @@ async fn outlast_the_source(cluster: Arc<Cluster>) {
             until(&cluster, || is_up(&cluster, receiver)).await;
             assert!(cluster.world.now() < deadline, "it took over a minute to come up");
             let unavoidable = (bytes as u64).saturating_sub(kept.min(finished));
-            let grown = offered_bytes.saturating_sub(index_bytes);
-            bytes - (unavoidable.saturating_sub(index_bytes * 3 / 10) + grown) as i64
+            bytes - unavoidable.saturating_sub(index_bytes * 3 / 10) as i64
         },
     )
     .await;
