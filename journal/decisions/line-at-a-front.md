@@ -53,5 +53,6 @@ So the port ends the losses, but "90% in three runs of three" is not shown.
 Servers now have the line too. With a tenth of a core, and three times the peak of 32 clients, a server served 401 and 355 requests a second with it, and 221 and 172 without. Those were alternate runs of a tester's script, and the build with the line also had the [permits](permits.md).
 
 At first the line could hold as many connections again as the limit, which a server's share of descriptors does not allow for. A stranger's flood then stopped a server with "Too many open files", in one of two runs of `a_stranger_who_fills_a_server_with_waiting_reads_displaces_only_its_own`. Waiting and open connections now share the limit, but for a 32nd of it. The figures here are from before that.
+A model that read this change found that a full line whose clients had all left was emptied without the port's noticing, so that it never accepted again. The shorter line made that likely. `a_full_line_whose_clients_have_all_left_lets_the_port_accept_again` shows it.
 
 At twice the peak of 256 clients, `front-limit --server` gave 14% without the line, and 27% and 24% with it, and the server was not well after 20 s. The clients were starved too in those runs: their failures came in bursts of three times the offered rate. It needs an idle machine, and until then counts as [a collapse](../bugs/data-loss/overload-is-noticed-late.md).

@@ -35,6 +35,8 @@ Those testers read the altered tests, and found these. The rest were as strict.
 | `servers_that_missed_a_write_do_not_copy_a_change_to_its_dead_bytes` | That among three servers the original pack wins. It accepts one rival with the same live values, without checking that there was a tie. |
 | `a_crowd_is_served_again_soon_after_all_disks_have_stalled` | It is new, and was eased after 2 of 12 seeds failed. It demands an eighth of the disks' rate, so not that throughput returns. |
 | The scenarios of reads' rounds | That a read does not wait for the rounds of writes, which are still spaced on a paced link. |
+| The lone server with a slow clock | That it answers 503 if it has no source of time, since it now borrows the voters'. |
+| The scenarios of large records | That one of the usual ten seeds fetches a tail; six chosen ones were added. The former expected failure does not check that its record is stored. |
 | The random restores | How many values an interrupted `--keep` leaves out. The last run's count is exact. |
 | The crowd at a front's port | That a crowd keeps encoders out of a shared port. It now shows the second port. |
 

@@ -137,8 +137,9 @@ impl<'a> Line<'a> {
         None
     }
 
-    /// Waits until one may begin, or a turn has ended. It loses none if it is cancelled.
+    /// Waits until one may begin, or there may be room for more. It loses none if it is cancelled.
     pub async fn next(&mut self) -> Option<Visitor> {
+        let had_any = !self.waiting.is_empty();
         while self.credit > 0 {
             let Some(waiting) = self.choose() else { break };
             if waiting.is_abandoned() {
@@ -149,7 +150,7 @@ impl<'a> Line<'a> {
             }
         }
         if self.credit > 0 && self.intake > 0 {
-            return std::future::pending().await;
+            return if had_any { None } else { std::future::pending().await };
         }
         self.await_turn().await;
         if self.swept_at.elapsed() >= GRACE {
@@ -249,6 +250,25 @@ mod tests {
 
     fn signed(path: &str) -> String {
         format!("PUT {path} HTTP/1.1\r\nAuthorization: AWS4-HMAC-SHA256 x\r\n\r\n")
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_line_whose_clients_have_all_left_lets_the_port_accept_again() {
+        let (listener, dropped) = (TcpListener::bind("127.0.0.1:0").unwrap(), Mutex::new(vec![]));
+        let port = Port::default();
+        let mut line = Line::new(1, &port, Some(&dropped));
+        line.credit = 0;
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.write_all(signed("/b/abandoned").as_bytes()).unwrap();
+        drop(client);
+        let (stream, peer) = listener.accept().unwrap();
+        while !has_hung_up(stream.as_fd()) {}
+        line.enter(Visitor { stream, peer: peer.ip(), round: Round::default() }).await;
+        assert!(line.is_full());
+        tokio::time::advance(2 * GRACE).await;
+        line.credit = BATCH;
+        let next = tokio::time::timeout(GRACE, line.next()).await.expect("the port hangs");
+        assert!(next.is_none() && !line.is_full());
     }
 
     #[tokio::test(start_paused = true)]
