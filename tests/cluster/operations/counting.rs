@@ -7,7 +7,7 @@ use shardwright_client::{NodeState, Status};
 
 use super::command;
 use crate::faults::proxy::{Proxy, both_ways};
-use crate::harness::{Cluster, eventually, expect_failure_at_times, fails, succeeds};
+use crate::harness::{Cluster, eventually, expect_failure, fails, succeeds};
 
 async fn may_stop(cluster: &Cluster, ids: &str) {
     let mut command =
@@ -70,7 +70,7 @@ async fn two_operators_are_not_allowed_to_stop_a_majority_between_them() {
         true => Err(anyhow::anyhow!("both got a yes")),
         false => Ok(()),
     };
-    expect_failure_at_times("two-operators-get-a-yes", "both got a yes", verdict);
+    expect_failure("two-operators-get-a-yes", "both got a yes", verdict);
 }
 
 #[tokio::test]
