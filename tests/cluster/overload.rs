@@ -189,7 +189,8 @@ async fn a_bare_majority_on_one_core_serves_a_crowd_steadily() {
 
 #[tokio::test]
 async fn a_bare_majority_on_one_core_serves_a_crowd_again_after_its_disks_have_stalled() {
-    overload_with(4, 128 * KIB, EXCESS, "", true).await.unwrap();
+    let verdict = overload_with(4, 128 * KIB, EXCESS, "", true).await;
+    expect_failure_at_times("overload-is-noticed-late", "were stored", verdict);
 }
 
 #[tokio::test]
