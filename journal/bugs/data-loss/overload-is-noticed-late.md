@@ -45,3 +45,4 @@ What is left to try is a short queue in the kernel, so that it drops the crowd's
 
 `a_bare_majority_on_one_core_serves_a_crowd_again_after_its_disks_have_stalled` failed in one of three runs of the suite, and in 4 of 8 runs beside a build. The crowd is served again after the stall, but in a later period it gets as little as 2% of the calm rate, where 15% is demanded.
 That is mostly the last period, so it may be the longer run that shows it, and not the stall. The cause is not known. The test is now expected to fail at times, with its limits unchanged.
+With eight copies at once on one disk, the test without a stall fails too: in 2 of 7 runs, and in 4 of 7 with `61d2712a`. So the permits have not ended [that](../tests/crowds-shared-a-disk.md).
