@@ -7,6 +7,7 @@
 //! | `receipts/` and the same | nothing: it is written after the manifest, so that the loss of that shows |
 //! | `full/` and the same | nothing: it says that every value was copied again for that head |
 //! | `kept/` and the same | nothing: it says that a prune must stop at that head |
+//! | `parts/NUMBER-RANDOM-DIGEST` | the names of several buckets that were restored together |
 //! | `floors/` and the same, then `-DIGEST` | the manifest of the oldest head that a prune has kept, with no parent |
 //! | `pages/NUMBER-RANDOM-DIGEST` | [`Record`]s |
 //! | `pages/NUMBER-floor-RANDOM-DIGEST` | those of a floor, whose own number is one less |
@@ -34,6 +35,7 @@ pub const RECEIPTS: &str = "receipts/";
 pub const FULLS: &str = "full/";
 /// The heads that a cluster has been given only in part, and that end no branch.
 pub const KEPT: &str = "kept/";
+pub const PARTS: &str = "parts/";
 pub const FLOORS: &str = "floors/";
 pub const PAGES: &str = "pages/";
 pub const DATA: &str = "data/";

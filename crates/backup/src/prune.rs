@@ -23,8 +23,8 @@ use shardwright_api::Digest;
 use crate::catalog::Catalog;
 use crate::copies::{self, Found, Likeness, likeness};
 use crate::format::{
-    DATA, Entry, FLOORS, FULLS, HEADS, HeadName, KEPT, Manifest, PAGES, RECEIPTS, Record, SPARES,
-    Slot, floor_pages, padded,
+    DATA, Entry, FLOORS, FULLS, HEADS, HeadName, KEPT, Manifest, PAGES, PARTS, RECEIPTS, Record,
+    SPARES, Slot, floor_pages, padded,
 };
 use crate::index::Index;
 use crate::progress::{Amount, Progress};
@@ -129,7 +129,7 @@ async fn unwanted(
     let (mut unwanted, mut total) = (Spool::default(), Amount::default());
     let Some(floor) = catalog.floor() else { return Ok((unwanted, total)) };
     let Needed { stems, data } = needed(store, catalog, floor).await.context(UNSOUND)?;
-    for folder in [HEADS, RECEIPTS, SPARES, FULLS, KEPT, FLOORS, PAGES, DATA] {
+    for folder in [HEADS, RECEIPTS, SPARES, FULLS, KEPT, PARTS, FLOORS, PAGES, DATA] {
         // Another prune may go by another object for the same floor.
         let end = floor.number + u64::from(folder != FLOORS);
         let is_old = |name: &str| {

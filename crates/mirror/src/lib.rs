@@ -366,9 +366,13 @@ impl Mirror {
         self.shared.witness.get_or_init(|| witness);
         if is_afresh {
             *self.schedule.lock() = Schedule::new(Progress::default());
+            let earlier_source = known.source_cluster;
             let mut known = known.afresh(&options.buckets, was_in_doubt);
-            // Without progress, nothing has shown that this is the same source.
-            known.begun_at.retain(|_, _| progress.followed.is_some());
+            // Another cluster's positions say nothing of these buckets.
+            if earlier_source.is_some_and(|it| it.id != stores.source_cluster().id) {
+                known.begun_at.clear();
+                known.left_out.clear();
+            }
             *self.state.known.lock() = known;
         }
         stores.note(options, &mut self.state.known.lock());

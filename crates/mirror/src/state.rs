@@ -109,6 +109,12 @@ pub struct Known {
     /// For each, a position at which its name was that of the bucket whose copy was begun.
     #[serde(default)]
     pub begun_at: BTreeMap<String, Position>,
+    /// The copies that are no longer on the list, each with its bucket and that one's `begun_at`.
+    #[serde(default)]
+    pub left_out: BTreeMap<String, (String, Position)>,
+    /// The buckets of which the operator has been told that they wait for an earlier one's copy.
+    #[serde(default)]
+    pub held: BTreeSet<String>,
     /// The copies that the operator has taken from one bucket and given to another.
     #[serde(default)]
     pub reassigned: BTreeSet<String>,
@@ -166,8 +172,16 @@ impl Known {
         let is_left_out =
             |name: &&String| !names.is_empty() && names.values().all(|it| it != *name);
         let target = Target { endpoints: Vec::new(), names: names.clone() };
-        let mut begun_at = self.begun_at.clone();
-        begun_at.retain(|it, _| !was_in_doubt && target.copy_of(it) == self.target.copy_of(it));
+        // Starting over answers only for the buckets that the operator was told of.
+        let is_released = |bucket: &String| was_in_doubt && self.held.contains(bucket);
+        let listed = self.begun_at.iter().filter_map(|(bucket, &at)| {
+            Some((self.target.copy_of(bucket)?.clone(), (bucket.clone(), at)))
+        });
+        let mut left_out = BTreeMap::from_iter(self.left_out.clone().into_iter().chain(listed));
+        let relisted = left_out.extract_if(.., |name, it| target.copy_of(&it.0) == Some(name));
+        let (released, begun_at): (BTreeMap<_, _>, _) =
+            relisted.map(|it| it.1).partition(|it| is_released(&it.0));
+        let released = released.keys().filter_map(|it| target.copy_of(it));
         let is_given_away = |(bucket, name): &(&String, &String)| {
             target.copy_of(bucket) != Some(name)
                 && (names.is_empty() || names.values().any(|it| it == *name))
@@ -175,7 +189,13 @@ impl Known {
         let copies = self.buckets.keys().filter_map(|it| Some((it, self.target.copy_of(it)?)));
         Known {
             begun_at,
-            reassigned: copies.filter(is_given_away).map(|it| it.1.clone()).collect(),
+            left_out,
+            reassigned: copies
+                .filter(is_given_away)
+                .map(|it| it.1)
+                .chain(released)
+                .cloned()
+                .collect(),
             left_in_doubt: doubted.filter(is_left_out).cloned().collect(),
             unanswered: self.unanswered.afresh(),
             has_more_unanswered: self.has_more_unanswered,

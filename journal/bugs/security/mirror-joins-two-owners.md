@@ -18,7 +18,7 @@ A mirror that had lost its state, or had left a bucket out for a while, took eac
 
 **Cost.** Two listings of marks for each new copy. One HEAD for each bucket in a run, and for each value that is newer than the feed. A bucket that its own owner deletes and creates again loses its copy's settings, or waits.
 
-**What remains.** A source of an earlier release gives no position, so only its log's lines count. `--start-over` takes the copies as they are, as it is meant to.
+**What remains.** A source of an earlier release gives no position, so only its log's lines count. `--start-over` took all copies as they were, [until a tester showed the harm](mirror-forgets-whose-copy-it-is.md).
 
 So does a mirror that has lost both its state and the mark, which a lifecycle rule aborts, and which MinIO and SeaweedFS keep only during a run. The copy is then just like a bucket that the operator has prepared, or has filled the cluster from, and those must go on working. `without_the_state_only_its_mark_shows_that_a_copy_is_of_an_earlier_bucket` is expected to fail at that.
 

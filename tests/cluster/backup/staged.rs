@@ -359,3 +359,38 @@ async fn a_part_that_is_refused_leaves_the_running_restore_alone() {
     whole.finish().await;
     assert_eq!(contents(&new, "tapes").await, contents(&source, "tapes").await);
 }
+
+#[tokio::test]
+async fn a_customer_who_takes_a_name_between_the_stages_gets_none_of_the_heads_objects() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    source.client().create_bucket("first").await.unwrap();
+    source.client().put(BUCKET, "key", "private").await.unwrap();
+    ok(&source, &store, "run").await;
+    ok(&new, &store, "restore --only first").await;
+    new.client().create_bucket(BUCKET).await.unwrap();
+    let later = issue(&new).await;
+    leaves_out(&new, &store, "restore --keep").await;
+    assert!(contents(&new, BUCKET).await.is_empty());
+    ok(&new, &store, &format!("restore --only {BUCKET} --overwrite")).await;
+    assert_eq!(statuses(&new, &later).await, [200; 2]);
+}
+
+#[tokio::test]
+async fn buckets_that_were_restored_together_stay_deleted_after_a_trim() {
+    let ((source, store), new) = (backed_up().await, empty_cluster().await);
+    ok(&new, &store, "restore --only archive --only live --only news").await;
+    for bucket in ["archive", "news"] {
+        for key in contents(&new, bucket).await.keys() {
+            new.client().delete(bucket, key).await.unwrap();
+        }
+        new.client().delete_bucket(bucket).await.unwrap();
+    }
+    go_on_and_trim(&new, "live").await;
+    ok(&new, &store, "restore --keep").await;
+    assert_eq!(new.client().buckets().await.unwrap(), ["live", "tapes"]);
+    assert_eq!(contents(&new, "tapes").await, contents(&source, "tapes").await);
+    ok(&new, &store, "run").await;
+    ok(&new, &store, "prune --keep 1 --drop-branches").await;
+    assert!(objects(&store, "parts/").await.is_empty());
+}

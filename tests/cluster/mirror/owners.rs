@@ -213,3 +213,42 @@ async fn a_new_bucket_waits_for_its_copy_in_another_kind_of_store_and_holds_up_n
         assert_holds(&copy, "old same=private secret=private").await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_name_that_passes_on_while_it_is_off_the_list_stays_out_of_the_former_copy() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    source.client().create_bucket("other").await.unwrap();
+    put(&source, "old same", "public").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let former = give_access(&copy).await;
+    succeeds(&mut command(&source, &copy, "--once other")).await;
+    // Some stores keep no mark between runs.
+    for mark in copy.client().unfinished(BUCKET, "").await.unwrap() {
+        copy.client().abort_upload(&mark.upload).await.unwrap();
+    }
+    pass_on(&source).await;
+    succeeds(&mut command(&source, &copy, "--once other")).await;
+    let complaint = fails(&mut command(&source, &copy, "--once --overwrite")).await;
+    assert!(complaint.contains("is a new bucket"), "{complaint}");
+    assert_holds(&copy, "old=public same=public secret").await;
+    for key in ["old", "same"] {
+        copy.client().delete(BUCKET, key).await.unwrap();
+    }
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    assert_private(&copy, &former).await;
+}
+
+#[tokio::test]
+async fn starting_over_for_another_buckets_trouble_gives_no_new_bucket_the_former_copy() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    source.client().create_bucket("other").await.unwrap();
+    source.client().put("other", "key", "value").await.unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let former = give_access(&copy).await;
+    copy.client().delete("other", "key").await.unwrap();
+    pass_on(&source).await;
+    assert!(fails(&mut command(&source, &copy, "--once")).await.contains("--start-over"));
+    succeeds(&mut command(&source, &copy, "--once --start-over")).await;
+    assert_private(&copy, &former).await;
+    assert_eq!(tags(&copy.client(), "other").await.len(), 1);
+}

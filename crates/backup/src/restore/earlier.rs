@@ -10,8 +10,8 @@ use shardwright_api::{BucketOrigin, Digest, Point, RestoredRun, Snapshot};
 
 use super::scope::Scope;
 use crate::catalog::Catalog;
-use crate::format::{HeadName, Manifest};
-use crate::store::{json, sound};
+use crate::format::{HeadName, Manifest, PARTS};
+use crate::store::{Store, json, sound};
 
 /// The restores that have been finished.
 #[derive(Clone, Default)]
@@ -40,7 +40,7 @@ pub fn incomplete_part(head: Point) -> Point {
 impl Finished {
     /// `last` is the mark of the last one.
     pub async fn find(
-        catalog: &mut Catalog,
+        (store, catalog): (&Store, &mut Catalog),
         (head, scope): (&Manifest, &Scope),
         (snapshot, origins): (&Snapshot, &BTreeMap<String, BucketOrigin>),
         (last, runs): (Option<Point>, &[RestoredRun]),
@@ -67,7 +67,11 @@ impl Finished {
                 || was_named(&Scope([String::clone(bucket)].into()))
         };
         let mut buckets = BTreeSet::from_iter(head.buckets.keys().filter(is_filled).cloned());
-        buckets.extend(scope.0.iter().filter(|_| was_named(scope)).cloned());
+        let mut scopes = vec![Scope(scope.0.clone())];
+        for note in store.list(PARTS, None).await? {
+            scopes.extend(sound(store.read_json(&note.key).await)?.map(Scope));
+        }
+        buckets.extend(scopes.into_iter().filter(was_named).flat_map(|it| it.0));
         let are_of_head = parts.values().all(|marks| marks[0] == head.point);
         let has_left_out = parts.values().any(|marks| last == incomplete_part(marks[0]));
         Ok(Finished { whole: None, buckets, are_of_head, has_left_out })

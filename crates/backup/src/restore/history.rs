@@ -107,7 +107,9 @@ impl History {
         let ancestry = snapshot::ancestry(client).await?;
         let (runs, origins) = (attempt::restored_runs(client).await?, held.origins().await?);
         let marks = (ancestry.restored, &runs[..]);
-        let finished = Finished::find(catalog, (head, scope), (snapshot, &origins), marks).await?;
+        let finished =
+            Finished::find((store, &mut *catalog), (head, scope), (snapshot, &origins), marks)
+                .await?;
         let last = ancestry.restored.map(|it| if it == incomplete(mark) { mark } else { it });
         let restores = last.iter().chain(&snapshot.restoring);
         let mut history = History {
@@ -336,9 +338,9 @@ impl History {
             && self.restorer(position) == Some(self.head)
     }
 
-    /// Whether a restore of this head has taken a position before this one.
+    /// Whether any restore has taken a position before this one.
     pub fn has_restored_before(&self, position: Position) -> bool {
-        self.runs.iter().any(|it| it.head == self.head && it.positions.start < position)
+        self.runs.first().is_some_and(|it| it.positions.start < position)
     }
 
     /// Whether a restore of any head made it, and none has been finished since.

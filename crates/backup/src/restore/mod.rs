@@ -58,12 +58,12 @@ use self::survey::Cluster;
 use self::values::{WRITING_BYTES, Writer};
 use crate::access;
 use crate::catalog::Catalog;
-use crate::format::{HeadName, KEPT, Manifest, Unfinished};
+use crate::format::{HeadName, KEPT, Manifest, PARTS, Unfinished};
 use crate::index::Index;
 use crate::progress::{Amount, Progress};
 use crate::snapshot::{self, Held, Wanted, holding};
 use crate::spool::Spool;
-use crate::store::Store;
+use crate::store::{Store, json};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -241,6 +241,10 @@ pub async fn restore(
             report
                 .missing
                 .extend(index.damage.iter().map(hidden).chain(credentials.damage.clone()))?;
+            if scope.0.len() > 1 && cluster.relation.is_stranger {
+                let noted = store.add(PARTS, name.number, json(&scope.0)).await;
+                noted.context("cannot note in the backup which buckets are restored together")?;
+            }
             // After a skip, a resumed restore may no longer know that these are only behind.
             let withheld = restore.withheld(&plan, &cluster);
             let known_missing = report.missing.len();

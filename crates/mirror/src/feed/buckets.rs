@@ -31,8 +31,8 @@ impl Feed<'_> {
         let shown = self.held_names.get(bucket).copied();
         let created_at = told.context("reading the source's bucket")?.max(created_at).max(shown);
         let mut reach = owners::reach(&state.known.lock(), &schedule.lock(), bucket);
-        if reach.is_none() && !options.start_over && !state.known.lock().reassigned.contains(name) {
-            // The state may have been lost, or the bucket left out for a while.
+        if reach.is_none() && !state.known.lock().reassigned.contains(name) {
+            // The state may have been lost.
             let marked = witness::reached(&self.copier, name, self.stores.source_cluster()).await?;
             reach = marked.filter(|&it| created_at > Some(it));
             state.known.lock().begun_at.extend(reach.map(|at| (bucket.into(), at)));
@@ -42,9 +42,11 @@ impl Feed<'_> {
             if !owners::retire(self.mirror, &self.copier, bucket, name).await? {
                 self.held_names.insert(bucket.into(), at);
                 self.refused.0.insert(bucket.into());
+                state.known.lock().held.insert(bucket.into());
                 schedule.lock().hold();
                 return Ok(false);
             }
+            state.known.lock().held.remove(bucket);
             state.known.lock().buckets.remove(bucket);
         } else if reach.is_some() {
             return Ok(true);

@@ -46,11 +46,11 @@ impl Planner<'_> {
         }
         self.plan.others.insert(bucket.clone());
         let is_restored = origin.is_some_and(|it| it.is_restored);
-        let is_made_for_it = !is_restored
-            && (relation.is_stranger_to(bucket)
-                && deleted.at().is_none_or(|at| !relation.has_restored_before(at))
-                || origin
-                    .is_some_and(|it| relation.restorer(it.created_at) == Some(self.head.point)));
+        // A cluster serves from its first restore on, so a later bucket may be any customer's.
+        let is_made_for_it = origin.filter(|it| !it.is_restored).is_some_and(|it| {
+            relation.is_stranger_to(bucket) && !relation.has_restored_before(it.created_at)
+                || relation.restorer(it.created_at) == Some(self.head.point)
+        });
         let may_have_passed_on = is_restored || relation.includes_head || deleted != Changed::No;
         let is_behind = self.is_shared(bucket) && !has_own_writes;
         let is_contested = self.holders.own.contains(bucket)
