@@ -4,7 +4,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use futures::future::join_all;
 use shardwright_api::{Acl, BackupChange, BucketConfig};
 use shardwright_client::{CredentialKind, Grant, Mode, NewCredential, Right, Status};
@@ -229,7 +229,7 @@ async fn an_old_public_read_becomes_a_policy_that_can_be_seen_and_deleted() {
 }
 
 #[tokio::test]
-async fn a_token_of_level_11_that_old_disks_have_forgotten_ends_at_the_upgrade() {
+async fn a_token_of_level_11_that_old_disks_have_forgotten_opens_nothing() {
     let mut cluster = one_at_level_11().await;
     let client = cluster.at(0);
     let grant = Grant {
@@ -237,16 +237,23 @@ async fn a_token_of_level_11_that_old_disks_have_forgotten_ends_at_the_upgrade()
         buckets: Some([BUCKET.into()].into()),
         prefix: Some("k".into()),
     };
-    let token = NewCredential::new(CredentialKind::Token, grant);
+    let other = Grant { prefix: Some("ke".into()), ..grant.clone() };
+    let [token, other] = [grant, other].map(|it| NewCredential::new(CredentialKind::Token, it));
     let kept = client.create_credential(&token).await.unwrap();
     cluster.kill(&[0]);
     cluster.back_up(0);
     start_old(&mut cluster, &[0]);
     cluster.serving().await;
+    let namesake = client.create_credential(&token).await.unwrap();
     let forgotten = client.create_credential(&token).await.unwrap();
     cluster.kill(&[0]);
     cluster.restore(0);
     cluster.site.remove_bookmark(0);
+    start_old(&mut cluster, &[0]);
+    cluster.serving().await;
+    let reissued = client.create_credential(&other).await.unwrap();
+    assert_eq!(reissued.id, namesake.id);
+    cluster.kill(&[0]);
     migrate(&mut cluster).await;
     let client = cluster.at(0);
     client.put(BUCKET, "key", "value").await.unwrap();
@@ -254,11 +261,14 @@ async fn a_token_of_level_11_that_old_disks_have_forgotten_ends_at_the_upgrade()
     let read = async |secret: &str| {
         answer(|| Request::get(&url).header(&format!("authorization: Bearer {secret}"))).await.0
     };
-    let verdict = match read(&forgotten.secret.0).await {
-        403 => Ok(()),
-        status => Err(anyhow!("at level 12 it gets {status}")),
+    let statuses = async || {
+        let tokens = [&kept, &namesake, &reissued, &forgotten];
+        join_all(tokens.map(|it| read(&it.secret.0))).await
     };
-    expect_failure("forgotten-token-outlives-its-bucket", "gets 200", verdict);
+    assert_eq!(statuses().await, [200, 403, 200, 403]);
     raise(&cluster).await;
-    assert_eq!([read(&kept.secret.0).await, read(&forgotten.secret.0).await], [200, 403]);
+    let [kept, namesake, reissued, forgotten] = statuses().await[..] else { unreachable!() };
+    assert_eq!([kept, reissued, forgotten], [200, 200, 403]);
+    let verdict = (namesake == 403).then_some(()).context(format!("the namesake gets {namesake}"));
+    expect_failure("forgotten-token-outlives-its-bucket", "gets 200", verdict);
 }

@@ -12,6 +12,7 @@ use shardwright_api::{
 
 use super::expiry;
 use super::form_policy::SignedPolicy;
+use super::lasting::Listed;
 use super::sigv4::{Claim, Signature, Verifier};
 use super::temporary::{self, Temporary, Terms};
 use super::token::{
@@ -208,6 +209,7 @@ struct Signer {
 pub struct Authenticator {
     founder: Arc<Credential>,
     verifier: Verifier,
+    listed: Listed,
 }
 
 impl Authenticator {
@@ -221,7 +223,7 @@ impl Authenticator {
             class: None,
             secret: Secret(secret_key.into()),
         });
-        Authenticator { founder, verifier: Verifier::default() }
+        Authenticator { founder, verifier: Verifier::default(), listed: Listed::default() }
     }
 
     pub fn founder(&self) -> Arc<Credential> {
@@ -236,7 +238,7 @@ impl Authenticator {
     ) -> S3Result<Authenticated> {
         let (head, unauthorised) = (request.head, &raw_body.budgets.unauthorised);
         if let Some(text) = token::presented(&head.headers) {
-            let check = pin!(find_bearer(service, &text));
+            let check = pin!(find_bearer(service, &self.listed, &text));
             let (caller, is_confirmed) =
                 unauthorised.check(&raw_body.connection, (head, 0), check).await?;
             return Ok(Authenticated { caller, claim: Claim::unsigned(head)?, is_confirmed });
@@ -342,7 +344,11 @@ impl Authenticator {
 }
 
 /// Checks a token, and says whether the keyring that it was checked against was recent.
-async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, bool)> {
+async fn find_bearer(
+    service: &dyn Service,
+    listed: &Listed,
+    text: &str,
+) -> S3Result<(Caller, bool)> {
     let mut held = service.keyring();
     let mut token = token::verify(text, &held.keyring);
     // The cluster's signing key may have just been created through another server, or the token confirmed.
@@ -352,8 +358,12 @@ async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, boo
         token = token::verify(text, &keyring);
         held = HeldKeyring { keyring, is_recent: true };
     }
-    let caller = Caller::Token(Arc::new(token.ok_or_else(unknown)?));
+    let token = Arc::new(token.ok_or_else(unknown)?);
+    let caller = Caller::Token(token.clone());
     caller.check_now(&held.keyring, service).await?;
+    if !listed.vouches_for(&token, service).await.map_err(from_service)? {
+        return Err(unknown());
+    }
     Ok((caller, held.is_recent))
 }
 

@@ -12,6 +12,7 @@ pub mod form_policy;
 pub mod hops;
 pub mod issuers;
 pub mod keys;
+mod lasting;
 pub mod scope;
 pub mod sigv4;
 pub mod sts;

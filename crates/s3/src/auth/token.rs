@@ -31,7 +31,7 @@ pub struct Token {
     pub serial: TokenSerial,
     pub terms: Terms,
     /// The key that it was signed with.
-    key: Secret,
+    pub(super) key: Secret,
 }
 
 impl Token {

@@ -364,7 +364,7 @@ fn a_forged_token_loses_its_open_requests_when_the_signing_key_is_discarded() {
     let hex = |bytes: &[u8]| hex_simd::encode_to_string(bytes, hex_simd::AsciiCase::Lower);
     let terms = hex(&postcard::to_extend(&terms, Vec::new()).unwrap());
     let signed = format!("swt_{}_{terms}", token_id(1_000_000));
-    let mac = Hmac::<Sha256>::new_from_slice(b"leaked").unwrap().chain_update(&signed);
+    let mac = Hmac::<Sha256>::new_from_slice(b"term-leaked").unwrap().chain_update(&signed);
     let bearer = format!("Bearer {signed}_{}", hex(&mac.finalize().into_bytes()[..20]));
     let forged = |line| request(line).header("authorization", &bearer).anonymous();
 
@@ -374,7 +374,7 @@ fn a_forged_token_loses_its_open_requests_when_the_signing_key_is_discarded() {
             let mut state = server.memory.state.lock();
             Arc::make_mut(&mut state.keyring).token_key = key.map(|key| Secret(key.into()));
         };
-        set_key(Some("leaked"));
+        set_key(Some("term-leaked"));
         let (mut follower, mut reader) = (server.connect(), server.connect());
         let follow = forged("GET /shardwright/log?follow=true&from=2&limit=1");
         follower.write(&follow.header("connection", "close").bytes());
