@@ -36,8 +36,11 @@ async fn boot(cluster: &mut Cluster) {
     };
     for id in cluster.all() {
         let bookmark = cluster.site.bookmark(id).unwrap();
-        let copy = cluster.site.path(&bookmark.replace("/dev/shm/shardwright", ".reached"));
-        let reached = progress(bookmark.as_ref()).unwrap_or(0);
+        let copy = cluster.site.path(&bookmark.replace("/dev/shm/shardwright", "machine/.reached"));
+        let reached = match Path::new(&bookmark).is_dir() {
+            true => NEWER_KEYS as u64,
+            false => progress(bookmark.as_ref()).unwrap_or(0),
+        };
         eventually("the copy", async || {
             anyhow::ensure!(progress(&copy)? >= reached, "it is behind");
             Ok(())
@@ -92,7 +95,7 @@ async fn voters_that_boot_on_old_directories_deny_no_newer_key_and_can_be_told_t
     cluster.recovered().await;
     for id in cluster.all() {
         let bookmark = cluster.site.bookmark(id).unwrap();
-        let copy = cluster.site.path(&bookmark.replace("/dev/shm/shardwright", ".reached"));
+        let copy = cluster.site.path(&bookmark.replace("/dev/shm/shardwright", "machine/.reached"));
         let is_warning = || Ok::<_, anyhow::Error>(fs::read(&copy)?[7] >= 128);
         eventually("the warning to end", async || {
             anyhow::ensure!(!is_warning()?, "it stands");
@@ -103,6 +106,18 @@ async fn voters_that_boot_on_old_directories_deny_no_newer_key_and_can_be_told_t
     boot(&mut cluster).await;
     cluster.start(&cluster.all());
     cluster.serving().await;
+}
+
+#[tokio::test]
+async fn voters_that_cannot_write_to_shared_memory_know_old_directories_after_a_boot() {
+    let mut cluster = Cluster::formatted(3).await;
+    cluster.has_machine_dir = true;
+    let bookmarks = Vec::from_iter((0..3).map(|id| cluster.site.bookmark(id).unwrap()));
+    cluster.site.clear_bookmarks();
+    bookmarks.iter().for_each(|it| fs::create_dir(it).unwrap());
+    let cluster = run_and_go_back(cluster).await;
+    bookmarks.iter().for_each(|it| fs::remove_dir(it).unwrap());
+    refuse_until_the_right_ones_return(cluster).await;
 }
 
 #[tokio::test]

@@ -354,7 +354,7 @@ impl Cluster {
             command.env_remove("TOKIO_WORKER_THREADS");
         }
         if self.has_machine_dir {
-            command.env("SHARDWRIGHT_MACHINE_DIR", self.site.dir());
+            command.env("SHARDWRIGHT_MACHINE_DIR", self.site.path("machine"));
         }
         command
     }

@@ -9,11 +9,12 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Once, mpsc};
+use std::sync::{Arc, Mutex, Once, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+
 use rustix::fs::{Mode, OFlags};
 use shardwright_core::model::ids::Incarnation;
 use shardwright_env::Disk;
@@ -26,7 +27,6 @@ const MARK_BYTES: usize = 16;
 /// The commits of this long share one write of the copy.
 const COPY_INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(Clone)]
 struct MarkFile(PathBuf);
 
 impl MarkFile {
@@ -41,16 +41,32 @@ impl MarkFile {
         let number = u128::from(incarnation.0) << 64 | u128::from(progress);
         open_own(&self.0, OFlags::WRONLY | OFlags::CREATE)?.write_all_at(&number.to_le_bytes(), 0)
     }
+}
 
-    fn copy_to(&self, copy: &MarkFile) {
-        _ = self.read().map(|mark| copy.write(mark));
+/// The copy on the machine's own disk.
+struct Note {
+    file: MarkFile,
+    newest: Mutex<Option<LogMark>>,
+}
+
+impl Note {
+    fn save(&self) {
+        static WARNING: Once = Once::new();
+        let Some(mark) = *self.newest.lock().expect("nothing panics with the lock") else { return };
+        let made = self.file.0.parent().map_or(Ok(()), fs::create_dir_all);
+        if let Err(error) = made.and_then(|()| self.file.write(mark)) {
+            let path = self.file.0.display();
+            WARNING.call_once(|| {
+                tracing::warn!(%error, "cannot write {path}, so after a boot an old disk may pass for current");
+            });
+        }
     }
 }
 
 pub(super) struct SharedMemory {
     file: MarkFile,
     /// The copy, and what wakes the thread that writes it. No commit waits for that disk.
-    copy: Option<(MarkFile, mpsc::SyncSender<()>)>,
+    copy: Option<(Arc<Note>, mpsc::SyncSender<()>)>,
 }
 
 impl SharedMemory {
@@ -59,12 +75,12 @@ impl SharedMemory {
         let name = format!("{}-{}", config.name_on_machine(), config.peer_listen.replace('/', "_"));
         let file = MarkFile(format!("/dev/shm/shardwright-{name}").into());
         let copy = ticket::machine_dir().map(|dir| {
-            let copy = MarkFile(dir.join(format!(".reached-{name}")));
-            let ((wake, changes), (from, to)) =
-                (mpsc::sync_channel(1), (file.clone(), copy.clone()));
+            let file = MarkFile(dir.join(format!(".reached-{name}")));
+            let copy = Arc::new(Note { file, newest: Mutex::default() });
+            let ((wake, changes), note) = (mpsc::sync_channel(1), copy.clone());
             thread::spawn(move || {
                 for () in changes {
-                    from.copy_to(&to);
+                    note.save();
                     thread::sleep(COPY_INTERVAL);
                 }
             });
@@ -85,13 +101,17 @@ pub(super) fn open_own(path: &Path, flags: OFlags) -> io::Result<File> {
 
 impl Bookmark for SharedMemory {
     fn get(&self) -> Option<LogMark> {
-        self.file.read().or_else(|| Some(self.copy.as_ref()?.0.read()?.as_warning()))
+        self.file.read().or_else(|| Some(self.copy.as_ref()?.0.file.read()?.as_warning()))
     }
 
     fn set(&self, mark: Option<LogMark>) {
         static WARNING: Once = Once::new();
+        if let Some((copy, wake)) = &self.copy {
+            *copy.newest.lock().expect("nothing panics with the lock") = mark;
+            _ = wake.try_send(());
+        }
         match mark.map(|mark| self.file.write(mark)) {
-            Some(Ok(())) => return self.copy.iter().for_each(|(_, wake)| _ = wake.try_send(())),
+            Some(Ok(())) => return,
             Some(Err(error)) => WARNING.call_once(|| {
                 let path = self.file.0.display();
                 tracing::warn!(%error, "cannot write {path}, so a restart will count as a boot");
@@ -111,7 +131,7 @@ pub(super) fn vouch(config: &Config, disk: &Arc<dyn Disk>) -> Result<()> {
     shardwright_node::vouch_for_log(config.identity()?.owner(), disk, &bookmark)
         .map_err(|stop| anyhow!("cannot read the new Raft log: {stop}"))?;
     // The command may end before the thread has run.
-    bookmark.copy.iter().for_each(|(copy, _)| bookmark.file.copy_to(copy));
+    bookmark.copy.iter().for_each(|(copy, _)| copy.save());
     Ok(())
 }
 
