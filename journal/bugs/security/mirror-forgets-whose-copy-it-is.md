@@ -1,11 +1,11 @@
 # A mirror with its state intact joins two owners
 
-**Found by** a model that tested the operator's tools, twice.
+**Found by** a model that tested the operator's tools, three times.
 
 **How it showed.** A bucket was taken off the list, and listed again after its name had passed on. In MinIO, which keeps no mark, the new owner's objects went into the public copy.
-And `--start-over`, given because another copy lacked a key, did the same in a cluster, with no word of that bucket.
+And `--start-over`, given because another copy lacked a key, did the same in a cluster, with no word of that bucket. So did a kill just after the list had changed.
 
-**Cause.** The mirror forgot [a copy's reach](mirror-joins-two-owners.md) when its bucket left the list, and all reaches when it started over.
+**Cause.** The mirror forgot [a copy's reach](mirror-joins-two-owners.md) when its bucket left the list, and all reaches when it started over or had no progress.
 
 **Fix.** It keeps the reach of a copy that is left out. Starting over drops only those of buckets that an earlier run has named as held, or all of them if the source is another cluster. It no longer passes over a copy's mark.
 

@@ -394,3 +394,18 @@ async fn buckets_that_were_restored_together_stay_deleted_after_a_trim() {
     ok(&new, &store, "prune --keep 1 --drop-branches").await;
     assert!(objects(&store, "parts/").await.is_empty());
 }
+
+#[tokio::test]
+async fn a_delete_after_a_killed_part_stays_and_casts_no_doubt_on_other_buckets() {
+    let ((source, store), new) = (backed_up().await, empty_cluster().await);
+    let part =
+        Stalled::by_source((&new, &store), "restore --only live --parallel 1", "PUT /live/3");
+    part.await.kill_and_deliver().await;
+    new.client().delete("live", "3").await.unwrap();
+    new.client().trim(u64::MAX).await.unwrap();
+    leaves_out(&new, &store, "restore --keep").await;
+    assert!(new.client().get("live", "3").await.unwrap().is_none());
+    for bucket in ["archive", "news", "tapes"] {
+        assert_eq!(contents(&new, bucket).await, contents(&source, bucket).await, "{bucket}");
+    }
+}

@@ -24,6 +24,8 @@ pub struct Finished {
     pub are_of_head: bool,
     /// Whether one of them has left something out.
     pub has_left_out: bool,
+    /// The buckets of the unfinished restores, if those are all of known parts.
+    begun: Option<BTreeSet<String>>,
 }
 
 /// The mark under which a restore is finished that has left out what the cluster may never have had. No later
@@ -45,10 +47,10 @@ impl Finished {
         (snapshot, origins): (&Snapshot, &BTreeMap<String, BucketOrigin>),
         (last, runs): (Option<Point>, &[RestoredRun]),
     ) -> Result<Finished> {
-        let Some(last) = last else { return Ok(Finished::default()) };
         let is_finished = |at| snapshot.restoring.is_none() || at < snapshot.skipped.end;
-        let marks = runs.iter().filter(|it| is_finished(it.positions.start)).map(|it| it.head);
-        let mut marks = Vec::from_iter(marks.chain([last]));
+        let (done, begun): (Vec<_>, Vec<_>) =
+            runs.iter().partition(|it| is_finished(it.positions.start));
+        let mut marks = Vec::from_iter(done.iter().map(|it| it.head).chain(last));
         marks.dedup();
         let mut parts = BTreeMap::<_, Vec<_>>::new();
         for mark in marks.into_iter().rev() {
@@ -59,22 +61,32 @@ impl Finished {
                 whole => return Ok(Finished { whole: whole.or(Some(mark)), ..<_>::default() }),
             }
         }
-        let was_named =
-            |scope: &Scope| parts.values().any(|marks| marks[1..].contains(&scope.mark(marks[0])));
-        // A bucket's own mark goes with it when it is deleted.
-        let is_filled = |bucket: &&String| {
-            origins.get(*bucket).is_some_and(|it| it.is_restored && is_finished(it.created_at))
-                || was_named(&Scope([String::clone(bucket)].into()))
-        };
-        let mut buckets = BTreeSet::from_iter(head.buckets.keys().filter(is_filled).cloned());
-        let mut scopes = vec![Scope(scope.0.clone())];
+        let mut scopes = Vec::from_iter(head.buckets.keys().map(|it| Scope([it.clone()].into())));
+        scopes.extend((!scope.is_all()).then(|| Scope(scope.0.clone())));
         for note in store.list(PARTS, None).await? {
             scopes.extend(sound(store.read_json(&note.key).await)?.map(Scope));
         }
-        buckets.extend(scopes.into_iter().filter(was_named).flat_map(|it| it.0));
+        // A bucket's own mark goes with it when it is deleted.
+        let is_marked = |bucket: &&String| {
+            origins.get(*bucket).is_some_and(|it| it.is_restored && is_finished(it.created_at))
+        };
+        let mut buckets = BTreeSet::from_iter(head.buckets.keys().filter(is_marked).cloned());
+        let was_named =
+            |scope: &&Scope| parts.values().any(|marks| marks[1..].contains(&scope.mark(marks[0])));
+        buckets.extend(scopes.iter().filter(was_named).flat_map(|it| it.0.clone()));
+        let mut begun = Vec::from_iter(begun.iter().map(|it| it.head));
+        begun.dedup();
+        let named = |&mark| scopes.iter().find(|it| it.mark(head.point) == mark);
+        let begun: Option<Vec<_>> = begun.iter().map(named).collect();
+        let begun = begun.map(|all| all.iter().flat_map(|it| it.0.clone()).collect());
         let are_of_head = parts.values().all(|marks| marks[0] == head.point);
-        let has_left_out = parts.values().any(|marks| last == incomplete_part(marks[0]));
-        Ok(Finished { whole: None, buckets, are_of_head, has_left_out })
+        let has_left_out = parts.values().any(|marks| last == Some(incomplete_part(marks[0])));
+        Ok(Finished { whole: None, buckets, are_of_head, has_left_out, begun })
+    }
+
+    /// Whether an unfinished restore may have written to this bucket.
+    pub fn may_have_begun(&self, bucket: &str) -> bool {
+        self.begun.as_ref().is_none_or(|it| it.contains(bucket))
     }
 }
 

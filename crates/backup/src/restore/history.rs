@@ -64,10 +64,10 @@ pub struct History {
     pub is_repeated: bool,
     /// Whether its log has all that it has done since the fork.
     is_log_whole: bool,
-    /// Whether it has all since the unfinished restore of this head began, if there is one.
-    is_log_whole_since_resumed: bool,
-    /// Whether all that this restore has written is still there.
-    has_all_attempted: bool,
+    /// Whether it has all since the unfinished restores began, if there are any.
+    is_log_whole_since_begun: bool,
+    /// Whether all that those have written is still there.
+    has_all_unfinished: bool,
     /// What it has done to buckets since then, apart from an unfinished restore of this head.
     pub created_buckets: BTreeMap<String, Changed>,
     pub deleted_buckets: BTreeMap<String, Changed>,
@@ -161,11 +161,11 @@ impl History {
         }
         let end = snapshot.point.position + 1;
         // Where each stretch of the log begins that must be whole, and how many lines of others it has.
-        let mut stretches = [from, history.resumed_at.unwrap_or(end)].map(|it| (it, 0));
+        let mut stretches = [from, history.unfinished_at.unwrap_or(end)].map(|it| (it, 0));
         let note = async |line: LogLine| {
             let position = Position(line.position);
             for (start, lines) in &mut stretches {
-                *lines += u64::from(position >= *start && !history.is_attempted(position));
+                *lines += u64::from(position >= *start && !history.is_unfinished(position));
             }
             match history.note(line, snapshot).filter(|(key, _)| scope.has_bucket(&key.bucket)) {
                 Some((key, trace)) => facts.push(Slot::Object(key), &Fact::Trace(trace)).await,
@@ -173,9 +173,9 @@ impl History {
             }
         };
         let is_untrimmed = lines::read(client, (from, snapshot.point.position), note).await?;
-        [history.is_log_whole, history.is_log_whole_since_resumed] =
+        [history.is_log_whole, history.is_log_whole_since_begun] =
             stretches.map(|(start, lines)| {
-                is_untrimmed || start + lines + history.attempted_from(start) == end
+                is_untrimmed || start + lines + history.unfinished_from(start) == end
             });
         history.has_written |= !is_untrimmed;
         if let Some(name) = shared_head.filter(|_| !history.is_log_whole)
@@ -205,25 +205,26 @@ impl History {
         Ok(history)
     }
 
-    /// How many positions the unfinished restore of this head has taken, from this one on.
-    fn attempted_from(&self, start: Position) -> u64 {
+    /// How many positions the unfinished restores have taken, from this one on.
+    fn unfinished_from(&self, start: Position) -> u64 {
         let runs = self.runs.iter().map(|run| &run.positions);
-        let attempted = runs.filter(|it| it.start >= start && self.is_attempted(it.start));
-        attempted.map(|it| it.end - it.start).sum()
+        let taken = runs.filter(|it| it.start >= start && self.is_unfinished(it.start));
+        taken.map(|it| it.end - it.start).sum()
     }
 
-    /// Takes in the positions of that restore's values that the cluster still has.
+    /// Takes in the positions of their values that the cluster still has.
     pub async fn count_survivors(
         &mut self,
         mut values: Cursor<Position, ()>,
         buckets: &BTreeMap<String, BucketOrigin>,
     ) -> Result<()> {
         let mut count =
-            buckets.values().filter(|it| self.is_attempted(it.created_at)).count() as u64;
+            buckets.values().filter(|it| self.is_unfinished(it.created_at)).count() as u64;
         while values.next_distinct().await?.is_some() {
             count += 1;
         }
-        self.has_all_attempted = self.resumed_at.is_some_and(|at| self.attempted_from(at) == count);
+        self.has_all_unfinished =
+            self.unfinished_at.is_some_and(|at| self.unfinished_from(at) == count);
         Ok(())
     }
 
@@ -236,8 +237,12 @@ impl History {
     pub fn would_show(&self, act: &Act) -> bool {
         // Another cluster never had the head's keys, until they were restored into it.
         match self.is_stranger_to(act.bucket()) {
-            true if self.is_log_whole_since_resumed => true,
-            true => self.has_all_attempted && !matches!(act, Act::Retag(..)),
+            true if self.is_log_whole_since_begun
+                || !self.finished.may_have_begun(act.bucket()) =>
+            {
+                true
+            }
+            true => self.has_all_unfinished && !matches!(act, Act::Retag(..)),
             false => self.is_log_whole,
         }
     }

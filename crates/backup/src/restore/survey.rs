@@ -127,7 +127,7 @@ impl Restore<'_> {
         let mut attempted = Sorter::default();
         let note = async |slot: Slot, content: Content| match content {
             Some((version, tags)) if self.scope.has(&slot) => {
-                if history.is_attempted(version.position) {
+                if history.is_unfinished(version.position) {
                     attempted.push(version.position, &()).await?;
                 }
                 found.push(slot.whole_key(), &Fact::Own(version, tags)).await
