@@ -1,7 +1,7 @@
 //! The limits on memory of the control groups that this process is in, in either version.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Where one version of control groups says what.
 struct Version {
@@ -40,28 +40,56 @@ pub struct Limit {
 #[derive(Default)]
 pub struct Groups {
     /// Those of the limits that are below the machine's memory.
-    pub limits: Vec<Limit>,
+    limits: Vec<Limit>,
     /// A limit that is set above this process's container. Only version 1 tells, and not how much of it is used.
     hidden_bytes: Option<u64>,
     /// Whether this is a container, which sees no group above its own.
     is_enclosed: bool,
 }
 
+/// Where this process's groups are mounted.
+struct Membership {
+    version: Version,
+    mount: PathBuf,
+    own: PathBuf,
+}
+
+impl Membership {
+    fn read(root: &Path) -> Option<Membership> {
+        let memberships = text(&root.join("proc/self/cgroup"));
+        let (version, own) = own_group(&memberships)?;
+        let (mount, own) = (root.join(version.mount), own.trim_start_matches('/').into());
+        Some(Membership { version, mount, own })
+    }
+
+    /// Its own group and those above. In a container, only the mount itself may exist.
+    fn groups(&self) -> impl Iterator<Item = PathBuf> {
+        self.own.ancestors().map(|it| self.mount.join(it))
+    }
+
+    fn limits(&self, machine_bytes: u64) -> Vec<Limit> {
+        self.groups().filter_map(|it| self.version.limit(&it, machine_bytes)).collect()
+    }
+}
+
+/// The groups' limits alone, for a caller that looks often. The kernel takes long to list a group's members.
+pub fn limits(root: &Path, machine_bytes: u64) -> Vec<Limit> {
+    Membership::read(root).map_or(Vec::new(), |it| it.limits(machine_bytes))
+}
+
 impl Groups {
     /// Reads them from the file systems below `root`, on a machine with so much memory.
     pub fn read(root: &Path, machine_bytes: u64) -> Groups {
-        let memberships = text(&root.join("proc/self/cgroup"));
-        let Some((version, own)) = own_group(&memberships) else { return Groups::default() };
-        let (mount, own) = (root.join(version.mount), Path::new(own.trim_start_matches('/')));
-        // In a container, only the mount itself may exist.
-        let visible = || own.ancestors().map(|it| mount.join(it)).filter(|it| it.exists());
-        let limits = Vec::from_iter(visible().filter_map(|it| version.limit(&it, machine_bytes)));
+        let Some(membership) = Membership::read(root) else { return Groups::default() };
+        let limits = membership.limits(machine_bytes);
         let least_bytes = limits.iter().map(|it| it.total_bytes).min().unwrap_or(machine_bytes);
-        let hidden_bytes = visible()
-            .next()
+        let hidden_bytes = membership
+            .groups()
+            .find(|it| it.exists())
             .and_then(|it| field(&text(&it.join("memory.stat")), "hierarchical_memory_limit"))
             .filter(|&bytes| bytes < least_bytes);
         // A namespace makes the path relative, whatever is mounted.
+        let Membership { version, mount, own } = membership;
         let (members, me) = (text(&mount.join(own).join("cgroup.procs")), std::process::id());
         let is_found = members.lines().any(|it| it.parse() == Ok(me));
         Groups { limits, hidden_bytes, is_enclosed: !is_found || !(version.is_topmost)(&mount) }
@@ -72,7 +100,7 @@ impl Groups {
         self.limits.iter().map(|it| it.total_bytes).chain(self.hidden_bytes).min()
     }
 
-    /// Whether a limit may bind that is not among [`Groups::limits`]. A container with a limit of its own has been
+    /// Whether a limit may bind that is not among its [`limits`]. A container with a limit of its own has been
     /// given that much. One without may be in a pod or a task that has one.
     pub fn may_hide_a_limit(&self) -> bool {
         self.hidden_bytes.is_some() || self.is_enclosed && self.limits.is_empty()

@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use super::control_groups::{Groups, Limit, field, text};
+use super::control_groups::{Groups, Limit, field, limits, text};
 
 /// The memory that this process can see.
 pub struct Memory {
-    machine: Limit,
+    machine_bytes: u64,
     groups: Groups,
 }
 
@@ -17,28 +17,32 @@ impl Memory {
     }
 
     fn under(root: &Path) -> Option<Memory> {
-        let table = text(&root.join("proc/meminfo"));
-        let bytes = |name| Some(field::<u64>(&table, name)? << 10);
-        let (total_bytes, available_bytes) = (bytes("MemTotal:")?, bytes("MemAvailable:")?);
-        let machine = Limit { total_bytes, available_bytes };
-        Some(Memory { machine, groups: Groups::read(root, total_bytes) })
+        let machine_bytes = machine(root)?.total_bytes;
+        Some(Memory { machine_bytes, groups: Groups::read(root, machine_bytes) })
     }
 
     /// The most that this process may have.
     pub fn total_bytes(&self) -> u64 {
-        self.groups.least_bytes().unwrap_or(self.machine.total_bytes)
+        self.groups.least_bytes().unwrap_or(self.machine_bytes)
     }
+}
 
-    fn unclaimed_bytes(&self) -> u64 {
-        let unclaimed = |it: &Limit| it.available_bytes.saturating_sub(it.total_bytes / 4);
-        self.groups.limits.iter().map(unclaimed).fold(unclaimed(&self.machine), u64::min)
-    }
+fn machine(root: &Path) -> Option<Limit> {
+    let table = text(&root.join("proc/meminfo"));
+    let bytes = |name| Some(field::<u64>(&table, name)? << 10);
+    Some(Limit { total_bytes: bytes("MemTotal:")?, available_bytes: bytes("MemAvailable:")? })
 }
 
 /// How much more may be taken for caches, so that a quarter of the machine and of every group that
 /// this process is in stays available. It is 0 if it is unknown.
 pub fn unclaimed_bytes() -> u64 {
-    Memory::read().map_or(0, |memory| memory.unclaimed_bytes())
+    unclaimed_under(Path::new("/"))
+}
+
+fn unclaimed_under(root: &Path) -> u64 {
+    let Some(machine) = machine(root) else { return 0 };
+    let unclaimed = |it: &Limit| it.available_bytes.saturating_sub(it.total_bytes / 4);
+    limits(root, machine.total_bytes).iter().map(unclaimed).fold(unclaimed(&machine), u64::min)
 }
 
 /// Whether all that seems unclaimed can be had. Otherwise the kernel may kill a server that borrows it.
@@ -64,6 +68,8 @@ fn is_bound_to_nodes(root: &Path) -> bool {
 mod tests {
     use std::fs;
 
+    use rustix::fs::{CWD, Mode, mkfifoat};
+
     use super::*;
 
     /// On a machine of 800 KiB, of which 700 are available, unless the files say otherwise.
@@ -79,7 +85,7 @@ mod tests {
     }
 
     fn unclaimed_with(files: &[(&str, &str)]) -> u64 {
-        Memory::under(machine_with(files).path()).unwrap().unclaimed_bytes()
+        unclaimed_under(machine_with(files).path())
     }
 
     fn is_known_with(files: &[&[(&str, &str)]]) -> bool {
@@ -135,6 +141,18 @@ mod tests {
         };
         assert_eq!(["50\n", "90\n"].map(container), [35, 0]);
         assert!(Memory::read().is_some());
+    }
+
+    #[test]
+    fn a_look_at_the_free_memory_does_not_list_the_members_of_a_group() {
+        let root = machine_with(&[
+            ("proc/self/cgroup", "0::/\n"),
+            ("sys/fs/cgroup/memory.max", "1000\n"),
+            ("sys/fs/cgroup/memory.current", "10\n"),
+        ]);
+        // A read of this would never end.
+        mkfifoat(CWD, root.path().join("sys/fs/cgroup/cgroup.procs"), Mode::RUSR).unwrap();
+        assert_eq!(unclaimed_under(root.path()), 740);
     }
 
     #[test]
