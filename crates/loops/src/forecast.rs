@@ -16,6 +16,9 @@ use crate::appetite::cpu_time;
 const SHORT: Duration = Duration::from_micros(300);
 /// The same, for work of which less than [`SELDOM`] waits.
 const SHORT_COMPUTING: Duration = Duration::from_millis(2);
+/// Work whose mean is less than this is spared the two system calls that tell computing from waiting. Its long
+/// runs count as waits.
+const TINY: Duration = Duration::from_micros(150);
 /// This part of the runs may only have been preempted.
 const SELDOM: f32 = 0.25;
 /// The means are of about this many runs.
@@ -39,9 +42,15 @@ impl Forecast {
     /// Does the work.
     pub fn time(&self, kind: TypeId, work: impl FnOnce()) {
         let thread_time = || cpu_time(ClockId::ThreadCPUTime);
-        let (began, computed_before) = (Instant::now(), thread_time());
+        let is_tiny = self.0.lock().get(&kind).is_some_and(|it| it.mean < TINY);
+        let (began, computed_before) = (Instant::now(), (!is_tiny).then(thread_time));
         work();
-        let (taken, computed) = (began.elapsed(), thread_time().saturating_sub(computed_before));
+        let taken = began.elapsed();
+        let computed = match computed_before {
+            Some(before) => thread_time().saturating_sub(before),
+            None if taken < SHORT => taken,
+            None => Duration::ZERO,
+        };
         self.0.lock().entry(kind).or_insert(Kind::NEW).add(taken, computed);
     }
 }
