@@ -47,4 +47,7 @@ pub enum Error {
         /// What the operating system answered.
         cause: std::io::Error,
     },
+    /// The artificial delay got no timer.
+    #[error("cannot make a timer for the artificial delay: {0}")]
+    Delay(std::io::Error),
 }

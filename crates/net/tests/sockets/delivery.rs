@@ -149,6 +149,23 @@ async fn delayed_frames_never_arrive_early() {
 }
 
 #[tokio::test]
+async fn no_delayed_frame_is_forgotten_however_it_falls_between_the_others() {
+    let cluster = Cluster::new();
+    let a = Server::start(Options { delay: Duration::from_millis(1), ..cluster.options(A) }).await;
+    let mut b = cluster.start(B).await;
+    for pause_us in (0..1000).step_by(5) {
+        for lane in [Lane::Order, Lane::Write] {
+            assert!(a.send(B, lane, "late"));
+            std::thread::sleep(Duration::from_micros(pause_us));
+            tokio::task::yield_now().await;
+        }
+        let events = [b.next().await, b.next().await];
+        assert!(events.contains(&Event::Frame(A, Lane::Order, "late".into())));
+        assert!(events.contains(&Event::Frame(A, Lane::Write, "late".into())));
+    }
+}
+
+#[tokio::test]
 async fn a_saved_authority_can_certify_another_server() {
     let cluster = Cluster::new();
     let saved = Authority::from_pem(cluster.authority.cert_pem(), &cluster.authority.key_pem());
