@@ -93,6 +93,8 @@ keeps the time. The guess that this would be exact was wrong: round trips of 1, 
 out as 1.42, 2.35 and 10.37, because two threads must wake for each frame. With 175 µs allowed for
 that they are 1.00, 2.00 and 10.07. A machine that wakes faster will come out up to 0.35 ms short.
 
+That thread [doubled the servers' switches](../runs/where-the-processors-went.md#what-was-kept), so a timer of the kernel's now wakes the loop itself, with 75 µs allowed.
+
 ## A thousand servers
 
 **The problem.** A queue and a task for every server and lane, made at the start, would be 4,000 of
