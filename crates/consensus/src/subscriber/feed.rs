@@ -15,7 +15,6 @@ use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::rows::PackPage;
 use shardwright_core::model::set::{SetView, Size};
 use shardwright_core::prune::planner::Contradiction;
-use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{
     Changes, Follow, FollowReply, RelayReply, RelayRequest, StaleRows, Update,
@@ -83,16 +82,17 @@ impl Feed {
         let env = self.context.env.clone();
         let since = self.set_view.as_ref().map_or(0, |last| last.applied);
         let followed = self.uplink.followed();
-        let request = RelayRequest::Follow(Follow {
+        let follow = Follow {
             sizes: self.context.peers.own_sizes(),
             held_pages: self.draft.held_pages(),
             since,
             followed,
             is_urgent,
             stale: self.stale,
-        });
+        };
+        let request = || RelayRequest::Follow(follow.clone());
         let asked_at = env.now();
-        let answer = self.uplink.try_once(Lane::Background, request, &mut self.timeout).await;
+        let answer = self.uplink.fetch(request, &mut self.timeout).await;
         let Some(RelayReply::Follow(_, reply)) = answer else { return Ok(Step::Unanswered) };
         // A wait can exceed its timeout only if this server was paused, which says nothing about
         // the relay.

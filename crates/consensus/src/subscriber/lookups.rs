@@ -11,7 +11,6 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use shardwright_core::state::query::AnyQuery;
-use shardwright_env::Lane;
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest};
 use tokio::sync::{Notify, oneshot};
 
@@ -76,7 +75,7 @@ impl Subscriber {
             };
             let reply = tokio::select! {
                 biased;
-                reply = self.uplink.try_once(Lane::Order, request(), &mut timeout) => reply,
+                reply = self.uplink.try_once(request(), &mut timeout) => reply,
                 Some(reply) = self.uplink.hedge(request) => Some(reply),
             };
             if let Some(RelayReply::Ask(answers)) = reply {

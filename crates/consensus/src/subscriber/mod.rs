@@ -28,7 +28,6 @@ use shardwright_core::policy::room::Room;
 use shardwright_core::state::dating::Dater;
 use shardwright_core::state::query::{AnyQuery, Query, Reach};
 use shardwright_core::voting::disk_budget::RecordLimit;
-use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::crew::Crew;
 use shardwright_runtime::errors::{invalid_peer_reply, stopping};
@@ -168,9 +167,8 @@ impl Subscriber {
         self.context.env.spawn(async move {
             let (_turn, mut timeout) = (turn, PAGE_TIMEOUT);
             while !caller.is_closed() {
-                let request = RelayRequest::Ask(vec![query.clone()], uplink.followed());
-                if let Some(reply) = uplink.try_once(Lane::Background, request, &mut timeout).await
-                {
+                let request = || RelayRequest::Ask(vec![query.clone()], uplink.followed());
+                if let Some(reply) = uplink.fetch(request, &mut timeout).await {
                     return drop(caller.send(reply));
                 }
             }

@@ -39,7 +39,7 @@ impl Proposals {
         let timeout = uplink.timeout() * 2;
         tokio::select! {
             biased;
-            reply = uplink.send(Lane::Order, || RelayRequest::Propose(record.clone()), timeout) => {
+            reply = uplink.send(|| RelayRequest::Propose(record.clone()), timeout) => {
                 self.usual_wait.add(self.env.since(began).min(late * 2), 1.0 / 16.0);
                 reply
             }

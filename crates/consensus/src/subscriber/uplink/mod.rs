@@ -6,6 +6,8 @@
 //! costly, and does not help if the whole cluster is slow or has no leader. So a suspected relay is
 //! probed first, and kept if it answers well.
 
+mod fetch;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,30 +99,54 @@ impl Uplink {
         self.usual_wait.get()
     }
 
-    /// Sends a request to one relay after another, until one has served it.
+    /// Sends a short request to one relay after another, until one has served it.
     pub(super) async fn send(
         &self,
-        lane: Lane,
         request: impl Fn() -> RelayRequest,
         mut timeout: Duration,
     ) -> RelayReply {
         loop {
-            if let Some(reply) = self.try_once(lane, request(), &mut timeout).await {
+            if let Some(reply) = self.try_once(request(), &mut timeout).await {
                 return reply;
             }
         }
     }
 
-    /// Sends a request to the present relay. If no answer comes within `timeout`, that is doubled
+    /// Sends a short request to the present relay. If no answer comes within `timeout`, that is doubled
     /// for the next attempt.
     pub(super) async fn try_once(
         &self,
-        lane: Lane,
         request: RelayRequest,
         timeout: &mut Duration,
     ) -> Option<RelayReply> {
-        let env = &self.context.env;
         let relay = self.relay.get();
+        let attempt = async {
+            let call = self.call(relay, Lane::Order, request, *timeout);
+            match self.context.env.timeout(*timeout, call).await {
+                Some(Some(reply)) => return Some(reply),
+                Some(None) => self.refused_by(relay).await,
+                None => {
+                    self.suspect(relay);
+                    lengthen(timeout);
+                }
+            }
+            None
+        };
+        tokio::select! {
+            biased;
+            reply = attempt => reply,
+            () = self.left(relay) => None,
+        }
+    }
+
+    /// A relay's answer, unless it refuses. A wait counts as at most `longest`, since this server may be paused.
+    async fn call(
+        &self,
+        relay: ServerId,
+        lane: Lane,
+        request: RelayRequest,
+        longest: Duration,
+    ) -> Option<RelayReply> {
         let sent_at = self.context.env.now();
         let mut needs_leader = lane == Lane::Order;
         if let RelayRequest::Follow(follow) = &request {
@@ -130,26 +156,16 @@ impl Uplink {
         if needs_leader {
             self.observed.lock().waiting_since.get_or_insert(sent_at);
         }
-        let attempt = async {
-            let reply = self.context.peers.call(relay, lane, Request::Relay(request));
-            let reply = env.timeout(*timeout, reply).await;
-            if let Some(Reply::Relay(reply)) = reply {
-                self.observed.lock().waiting_since.take_if(|_| needs_leader);
-                self.note(relay, lane, &reply, env.since(sent_at).min(*timeout));
-                return Some(reply);
-            }
-            self.suspect(relay);
-            match reply {
-                Some(_) => env.sleep(REFUSAL_WAIT).await,
-                None => *timeout = MAX_TIMEOUT.min(*timeout * 2).max(*timeout),
-            }
-            None
-        };
-        tokio::select! {
-            biased;
-            reply = attempt => reply,
-            () = self.left(relay) => None,
-        }
+        let reply = self.context.peers.call(relay, lane, Request::Relay(request)).await;
+        let Reply::Relay(reply) = reply else { return None };
+        self.observed.lock().waiting_since.take_if(|_| needs_leader);
+        self.note(relay, lane, &reply, self.context.env.since(sent_at).min(longest));
+        Some(reply)
+    }
+
+    async fn refused_by(&self, relay: ServerId) {
+        self.suspect(relay);
+        self.context.env.sleep(REFUSAL_WAIT).await;
     }
 
     /// Waits until a request is late, and then sends it to a second voter. A relay whose machine is
@@ -366,10 +382,7 @@ impl Uplink {
         wait: Duration,
     ) -> Option<(RelayStatus, ServerId)> {
         let probe = async |voter| {
-            let stale = self.observed.lock().stale;
-            let request =
-                || Request::Relay(RelayRequest::Probe { followed: self.followed(), stale });
-            let on = |lane| self.context.peers.call(voter, lane, request());
+            let on = |lane| self.probe_on(voter, lane);
             // Requests use both lanes, and one lane's connection can fail while the other's works.
             let (reply, other) = tokio::join!(on(Lane::Order), on(Lane::Background));
             (voter, if matches!(other, Reply::Relay(_)) { reply } else { other })
@@ -389,6 +402,16 @@ impl Uplink {
         self.context.env.timeout(wait, gather).await;
         found.into_iter().max_by_key(|(status, _)| status.rank())
     }
+
+    async fn probe_on(&self, voter: ServerId, lane: Lane) -> Reply {
+        let stale = self.observed.lock().stale;
+        let request = RelayRequest::Probe { followed: self.followed(), stale };
+        self.context.peers.call(voter, lane, Request::Relay(request)).await
+    }
+}
+
+fn lengthen(timeout: &mut Duration) {
+    *timeout = MAX_TIMEOUT.min(*timeout * 2).max(*timeout);
 }
 
 fn usual_relay(context: &Context) -> ServerId {
