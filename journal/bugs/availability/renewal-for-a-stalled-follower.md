@@ -9,7 +9,7 @@ In the moment without a leader, an interrupted inquiry for another faulty voter 
 
 **Fix.** The leader stands again only for followers that are level with it at that moment.
 
-**What is left.** Any election within 5 s of one that ended a long inquiry can still give that inquiry priority. A follower that stalls just as the leader stands would do it. It was seen in no other run.
+**What is left.** Any election within 5 s of one that ended a long inquiry can still give that inquiry priority, [now for 6 s](election-after-a-long-inquiry.md).
 
 **Cost.** A wide quorum may come a few ticks later.
 

@@ -93,7 +93,7 @@ impl Inquiry {
     pub fn tick(&mut self, elapsed: Duration, abstains: bool) {
         self.interrupted_for = Duration::ZERO;
         if !abstains || self.has_priority() {
-            self.waited_in_all = (self.waited_in_all + elapsed).min(2 * self.deadline);
+            self.waited_in_all = (self.waited_in_all + elapsed).min(4 * self.deadline);
         }
         if !self.has_findings || self.was_interrupted {
             self.waited += elapsed;
@@ -125,6 +125,13 @@ impl Inquiry {
     /// Whether it keeps the inquirer out of Raft.
     pub fn has_priority(&self) -> bool {
         self.was_interrupted && !self.waited.is_zero() && self.waited_in_all >= self.deadline
+    }
+
+    /// Whether every sound voter's inquiry has had its full time, but for this much `slack`. That is twice the
+    /// deadline, or else the deadline and twice as long in all. Another's may have begun a deadline later.
+    pub fn has_outlasted_others(&self, slack: Duration) -> bool {
+        let lasted = |time: Duration, deadlines| time >= self.deadline * deadlines + slack;
+        lasted(self.waited, 2) || lasted(self.waited, 1) && lasted(self.waited_in_all, 3)
     }
 
     /// Ends its priority over Raft, which it must then earn afresh.

@@ -529,11 +529,10 @@ impl Recovery {
         let spent = if self.awaits_election(raft) { Duration::ZERO } else { elapsed };
         self.deferred = deferred.map(|(term, time)| (term, self.deferral().min(time + spent)));
         let is_waiting = |asker| stage_of(asker) == Some(Stage::Restarted);
-        // The restarted voter needs the findings of others too, who may wait for twice the
-        // deadline.
-        let longest = 2 * self.deadline + self.deferral();
+        // The restarted voter needs the findings of others too.
+        let slack = self.deferral();
         for (&asker, inquiry) in self.inquiries.iter_mut().filter(|(_, it)| it.has_priority()) {
-            if !is_waiting(asker) || inquiry.waited() >= longest {
+            if !is_waiting(asker) || inquiry.has_outlasted_others(slack) {
                 inquiry.end_priority();
             }
         }

@@ -10,7 +10,8 @@ use std::time::Duration;
 use futures::future::select;
 use shardwright_node::Settings;
 
-use super::lasting::run_on_sizes;
+use super::lasting::{end_disk_stalls, follower, run_on_sizes};
+use super::until;
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::cluster::{Cluster, End};
 use crate::faults::{ActiveGrayFaults, GrayFault, Symptom};
@@ -40,6 +41,31 @@ fn a_leader_that_is_elected_for_a_moment_again_and_again_holds_up_no_restart() {
             }
         };
         select(pin!(flap), pin!(check::writes_within(&cluster, &sound, MAJORITY_LIMIT))).await;
+    });
+}
+
+/// A hung disk makes the inquiries take their full time. A voter that reaches only one other is still asking
+/// that one for help when the first leader dies, and the next election needs the helper.
+#[test]
+fn an_election_soon_after_a_long_inquiry_does_not_repeat_all_of_it() {
+    run_on_sizes(&[(7, 10)], Settings::default(), async |cluster: Arc<Cluster>| {
+        check::recovers(&cluster).await;
+        end_disk_stalls(&cluster);
+        let hung = follower(&cluster);
+        let restarted = Vec::from_iter(cluster.ids().filter(|&id| id != hung));
+        let (asker, mut sound) = (restarted[0], restarted[1..].to_vec());
+        cluster.server(hung).timing.lock().disk_delay = Duration::from_secs(600);
+        restarted.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        cluster.network.cut(&both_ways(&[asker], &[&sound[1..], &[hung]].concat()));
+        restarted.iter().for_each(|&id| cluster.start(id));
+        let deadline = cluster.world.now() + MAJORITY_LIMIT;
+        until(&cluster, || cluster.leader().is_some()).await;
+        let leader = cluster.leader().expect("as above");
+        cluster.sleep(Duration::from_millis(150)).await;
+        cluster.stop(leader, End::Kill);
+        sound.retain(|&id| id != leader);
+        check::writes_within(&cluster, &sound, deadline - cluster.world.now()).await;
+        println!("{:?} were left", deadline - cluster.world.now());
     });
 }
 
