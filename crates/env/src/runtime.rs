@@ -58,6 +58,10 @@ pub trait Runtime: Send + Sync + 'static {
 
     /// Makes do with fewer threads and wake-ups, by a degree from 0 to 3. Tasks may wait 3 ms for each.
     fn set_thrift(&self, _degree: f64) {}
+    /// From 0 while the machine has processors to spare, to 1 when they are full. Each call measures it anew.
+    fn crowding(&self) -> f64 {
+        0.0
+    }
 }
 
 /// A handle on the [`Runtime`], with the conveniences that a trait object cannot have.

@@ -88,6 +88,10 @@ impl Runtime for TokioRuntime {
         self.loops.iter().for_each(|loops| loops.set_thrift(degree));
     }
 
+    fn crowding(&self) -> f64 {
+        self.loops.as_ref().map_or(0.0, Loops::crowding)
+    }
+
     fn cpu_wait(&self) -> Option<Duration> {
         parse_total_wait(&fs::read_to_string("/proc/pressure/cpu").ok()?)
     }

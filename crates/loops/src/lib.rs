@@ -60,7 +60,7 @@ struct Shared {
     reactor: Runtime,
     forecast: Forecast,
     appetite: Mutex<Appetite>,
-    /// It is measured only while thrift is asked for.
+    /// It is measured only while somebody asks.
     crowding: Mutex<Option<Crowding>>,
 }
 
@@ -111,13 +111,20 @@ impl Loops {
         let most = self.0.appetite.lock().most_thrift(Instant::now(), used);
         let degree = degree.min(most * degree.max(1.0));
         let mut measured = self.0.crowding.lock();
-        let mut crowding = measured.take().unwrap_or_else(Crowding::new);
+        let crowding = measured.get_or_insert_with(Crowding::new);
         let (patience, rest) = (crowding.need_of_patience(), crowding.need_of_rest());
         self.0.crew.state.lock().set_thrift(degree * patience, degree.min(1.0) * rest);
         if degree > 0.0 {
             crowding.measure();
-            *measured = Some(crowding);
         }
+    }
+
+    /// From 0 while the machine has processors to spare, to 1 when they are full.
+    pub fn crowding(&self) -> f64 {
+        let mut measured = self.0.crowding.lock();
+        let crowding = measured.get_or_insert_with(Crowding::new);
+        crowding.measure();
+        crowding.need_of_rest()
     }
 
     /// Runs a task until it ends.

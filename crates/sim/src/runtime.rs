@@ -31,6 +31,8 @@ pub struct Timing {
     /// Turns off the disk's rare stalls of up to half a second, for a scenario that measures
     /// shorter delays.
     pub never_stalls: bool,
+    /// How full the machine's processors seem, from 0 to 1.
+    pub crowding: f64,
 }
 
 impl Timing {
@@ -144,6 +146,10 @@ impl Runtime for ServerRuntime {
 
     fn random(&self) -> u64 {
         self.world.with_rng(SimRng::bits)
+    }
+
+    fn crowding(&self) -> f64 {
+        self.timing.lock().crowding
     }
 
     fn cpu_wait(&self) -> Option<Duration> {

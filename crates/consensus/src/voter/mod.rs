@@ -149,7 +149,7 @@ impl Voter {
         crew.spawn_vital(snapshot_source.clone().run());
         crew.spawn(shared.disk_budget.clone().run());
         crew.spawn(lookahead.run());
-        crew.spawn(proposers.clone().run());
+        crew.spawn_urgent(proposers.clone().run());
         crew.spawn_urgent(reads.clone().run());
         crew.spawn(watches.clone().run());
         let threads = QueryThreads::new(&context.env);
@@ -394,6 +394,11 @@ impl Voter {
     /// Whether this voter believes that it leads.
     pub fn is_leader(&self) -> bool {
         self.leader() == Some(self.shared.context.identity.me)
+    }
+
+    /// Makes it leave at least this time between two rounds, while it leads.
+    pub fn space_rounds(&self, gap: Duration) {
+        *self.shared.round_gap.lock() = gap;
     }
 
     /// Whether this incarnation is a voter, and has checkpointed that fact. Until then the voters

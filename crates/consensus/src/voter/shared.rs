@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use raft::eraftpb::Message;
@@ -79,6 +80,8 @@ pub(super) struct Shared {
     pub(super) is_novice: AtomicBool,
     /// An operator has settled a fork, and this voter's history does not show that yet.
     pub(super) has_pending_choice: AtomicBool,
+    /// From the heartbeat: the least time between two rounds.
+    pub(super) round_gap: Mutex<Duration>,
 
     /// From the driver: who leads.
     pub(super) leadership: Watch<Leadership>,
@@ -145,6 +148,7 @@ impl Shared {
             would_start_as_copy: AtomicBool::new(storage.is_copy),
             awaits_only_the_diskless: AtomicBool::new(false),
             has_pending_choice: AtomicBool::new(false),
+            round_gap: Mutex::default(),
             leadership: Watch::new(Leadership::default()),
             awaited: Watch::new(Vec::new()),
             is_electing: AtomicBool::new(true),

@@ -14,7 +14,7 @@ use shardwright_runtime::lag::LagDetector;
 use super::events::Events;
 use super::growth::Growth;
 use super::stalls::Stalls;
-use super::thrift::Thrift;
+use super::thrift::{Thrift, round_gap};
 use super::window::Window;
 use crate::server::Server;
 
@@ -43,6 +43,10 @@ pub(crate) async fn run(server: Arc<Server>) {
         // Every request passes the leader two or three times.
         let leads = server.order.leader() == Some(context.identity.me);
         context.env.set_thrift(if leads { 0.0 } else { part * context.cpu_pressure.shortage() });
+        if let Some(voter) = server.order.voter() {
+            let crowding = if leads && part > 0.0 { context.env.crowding() } else { 0.0 };
+            voter.space_rounds(round_gap(part, crowding));
+        }
         report.progress = behind.advance(context.env.now(), applied);
         report.is_lagging =
             behind.judge(applied, &context.peers.of_serving_peers(|peer| peer.progress));

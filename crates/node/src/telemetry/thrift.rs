@@ -1,6 +1,8 @@
-//! When a server saves threads and wake-ups: while its machine is short of processors, and writes keep a
-//! large set busy. Each server then gets a stream of small messages, and rounds wait for their interval anyway.
+//! When a server saves threads and wake-ups, and a leader saves rounds: while its machine is short of processors,
+//! and writes keep a large set busy. Each server then gets a stream of small messages.
 //! Few servers, a light load or reads alone would only be held up. See `journal/decisions/calm-loops.md`.
+
+use std::time::Duration;
 
 use shardwright_api::Position;
 use shardwright_env::Moment;
@@ -11,6 +13,16 @@ const FULL_SERVERS: f64 = 25.0;
 /// And with the writes a second in the cluster.
 const FEWEST_WRITES_PER_S: f64 = 1000.0;
 const FULL_WRITES_PER_S: f64 = 2500.0;
+/// The time between a thrifty leader's rounds. Between racks a round takes longer than this anyway.
+const ROUND_GAP: Duration = Duration::from_millis(2);
+/// It grows by this much as the processors fill, when requests lose less to it than to the rounds' work.
+/// See `journal/decisions/rounds-in-flight.md`.
+const CROWDED_ROUND_GAP: Duration = Duration::from_millis(4);
+
+/// The least time between two rounds, for this `part` of thrift on a machine of this `crowding`.
+pub(super) fn round_gap(part: f64, crowding: f64) -> Duration {
+    (ROUND_GAP + CROWDED_ROUND_GAP.mul_f64(crowding)).mul_f64(part)
+}
 
 #[derive(Default)]
 pub(super) struct Thrift {

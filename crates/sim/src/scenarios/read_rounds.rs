@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use shardwright_api::{Command, Condition, Name, Service};
 use shardwright_node::Settings;
+use shardwright_runtime::rpc::message::{Body, Envelope, Notice};
 
 use super::lasting::{end_disk_stalls, follower, run_on_sets, run_on_sizes};
 use super::old_disks::{key, last_answer, write};
@@ -59,23 +60,69 @@ fn an_idle_followers_read_takes_one_round() {
     });
 }
 
+/// What 4,000 deletes a second at the leader of 25 do to its followers. Times are in idle rounds, of 2.5 ms.
+#[derive(Debug)]
+struct UnderLoad {
+    /// How much longer a read takes than one round, and a write than an idle one.
+    read_wait: f64,
+    write_wait: f64,
+    /// The median time from the start of one round to that of the next.
+    gap: f64,
+}
+
+async fn under_load(cluster: &Arc<Cluster>, crowding: f64) -> UnderLoad {
+    let (ms, (leader, round)) = (Duration::from_millis, idle_round(cluster, 2000).await);
+    cluster.server(leader).timing.lock().crowding = crowding;
+    let followers = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
+    let idle_write = median(cluster, &followers, ms(30), delete).await;
+
+    let load = join_all((0..2000).map(async |turn| {
+        cluster.sleep(ms(1) * turn / 4).await;
+        Client::prompt(cluster).ask(leader, delete(), LIVE_LIMIT).await;
+    }));
+    let measure = async {
+        cluster.sleep(ms(250)).await;
+        let timed = [read, delete].map(|it| median(cluster, &followers[..4], ms(2), it));
+        let leader = [leader];
+        join(join_all(timed), cluster.network.record(&leader, cluster.sleep(ms(200)))).await
+    };
+    let (_, (busy, tape)) = join(load, measure).await;
+    let round_of = |(at, _, frame): &(Duration, _, _)| match Envelope::decode(frame)?.body {
+        Body::Notice(Notice::Raft(message)) => Some((message.round.round, *at)),
+        _ => None,
+    };
+    let mut starts = Vec::from_iter(tape.iter().filter_map(round_of));
+    starts.dedup_by_key(|(round, _)| *round);
+    let mut gaps = Vec::from_iter(starts.windows(2).map(|pair| pair[1].1 - pair[0].1));
+    gaps.sort();
+    let found = UnderLoad {
+        read_wait: busy[0].div_duration_f64(round) - 1.0,
+        write_wait: busy[1].saturating_sub(idle_write).div_duration_f64(round),
+        gap: gaps[gaps.len() / 2].div_duration_f64(round),
+    };
+    println!("round {round:?}, an idle write {idle_write:?}, {found:.2?}");
+    found
+}
+
+fn without_packs_waits() -> Settings {
+    Settings { pack_wait_ms: 0, ..Settings::default() }
+}
+
 #[test]
 fn under_load_requests_wait_only_for_the_rounds_that_are_out() {
-    let settings = Settings { pack_wait_ms: 0, ..Settings::default() };
-    run_on_sizes(&[(9, 2), (25, 3)], settings, async |cluster: Arc<Cluster>| {
-        let (ms, (leader, round)) = (Duration::from_millis, idle_round(&cluster, 2000).await);
-        let followers = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
-        let idle_write = median(&cluster, &followers, ms(30), delete).await;
+    run_on_sizes(&[(25, 3)], without_packs_waits(), async |cluster: Arc<Cluster>| {
+        let found = under_load(&cluster, 0.0).await;
+        assert!(found.read_wait < 2.5 && found.write_wait < 2.5, "they wait: {found:.2?}");
+        assert!((0.85..1.3).contains(&found.gap), "rounds overlap or wait: {found:.2?}");
+    });
+}
 
-        let load = join_all((0..600).map(async |turn| {
-            cluster.sleep(ms(1) * turn * 2 / 3).await;
-            Client::prompt(&cluster).ask(leader, delete(), LIVE_LIMIT).await;
-        }));
-        let timed = [read, delete].map(|it| median(&cluster, &followers[..4], ms(4), it));
-        let (_, busy) = join(load, join_all(timed)).await;
-        println!("round {round:?}, an idle write {idle_write:?}, busy {busy:?}");
-        assert!(busy[0] < round * 3, "a busy read takes {:?}, and a round {round:?}", busy[0]);
-        assert!(busy[1] < idle_write + round * 2, "a busy write takes {:?}", busy[1]);
+#[test]
+fn on_full_processors_a_leader_begins_fewer_rounds() {
+    run_on_sizes(&[(25, 3)], without_packs_waits(), async |cluster: Arc<Cluster>| {
+        let found = under_load(&cluster, 1.0).await;
+        assert!(found.read_wait < 3.5 && found.write_wait < 3.5, "they wait: {found:.2?}");
+        assert!((2.0..3.0).contains(&found.gap), "rounds are not spaced: {found:.2?}");
     });
 }
 

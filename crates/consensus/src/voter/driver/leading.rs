@@ -1,9 +1,9 @@
 //! What only the leader does: batch proposals, answer reads, and change the membership when a
 //! server rejoins.
 //!
-//! A round costs a message to and from every voter, and a sync on each, however little it carries. So only a
-//! few are out at once, and whatever arrives meanwhile shares the next. Rounds then grow as they get slower, and
-//! no timer has a part in that. See `journal/decisions/rounds-in-flight.md`.
+//! A round costs a message to and from every voter, and a sync on each, however little it carries. So they are
+//! [spaced](super::spacing), only a few are out at once, and whatever arrives meanwhile shares the next.
+//! See `journal/decisions/rounds-in-flight.md`.
 //!
 //! A round's entries are [staged](super::staging) first, for one round trip that needs no disk, and which the
 //! reads share.
@@ -27,7 +27,7 @@ use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
 use shardwright_runtime::settings::Settings;
 
 use super::confirmation::Confirmation;
-use super::spacing::Spacing;
+use super::spacing::{Spacing, Waits};
 use super::staging::{Staged, Staging};
 use crate::voter::event::Proposal;
 use crate::voter::library::{RaftNode, membership_entry};
@@ -59,10 +59,13 @@ pub(super) struct Leading {
     staging: Staging,
     /// Whether proposals have waited for a tick, and so go with the next round.
     is_overdue: bool,
+    /// Whether a tick has found a commit waiting, so that the next round claims this leader's disk.
+    is_claim_due: bool,
     rounds: VecDeque<Uncommitted>,
     window: Window,
-    write_spacing: Spacing,
-    read_spacing: Spacing,
+    spacing: Spacing,
+    /// What the last flush has found that the next round must wait for.
+    waits: Waits,
     /// The commit index that everyone has been told.
     announced: u64,
     /// The followers that have reads waiting for puts, and until when each is told of every commit.
@@ -100,10 +103,11 @@ impl Leading {
             step: None,
             staging: Staging::default(),
             is_overdue: false,
+            is_claim_due: false,
             rounds: VecDeque::new(),
             window: Window::new(settings.uncommitted_bytes),
-            write_spacing: Spacing::default(),
-            read_spacing: Spacing::default(),
+            spacing: Spacing::default(),
+            waits: Waits::default(),
             announced: 0,
             eager: BTreeMap::new(),
             announced_to_eager: 0,
@@ -158,10 +162,12 @@ impl Leading {
         self.probed.clear();
     }
 
-    /// When [`Leading::flush`] must be called again, if anything is waiting for the link.
+    /// When [`Leading::flush`] must be called again, if anything is waiting for a round to begin.
     pub(super) fn due(&self, confirmation: &Confirmation) -> Option<Moment> {
-        let reads = self.read_spacing.next().filter(|_| confirmation.has_waiting());
-        let writes = self.write_spacing.next().filter(|_| !self.proposals.is_empty());
+        // Entries may need a round that claims the leader's disk.
+        let is_wanted = confirmation.has_waiting() || !self.rounds.is_empty();
+        let reads = self.waits.reads.filter(|_| is_wanted);
+        let writes = self.waits.writes.filter(|_| !self.proposals.is_empty());
         reads.into_iter().chain(writes).min()
     }
 
@@ -206,15 +212,20 @@ impl Leading {
         let now = context.env.now();
         let ticked = std::mem::take(&mut self.ticked);
         let commit = Commit { index: raft.committed(), term: raft.term() };
-        let may_append = self.write_spacing.allows(now);
+        let for_link = self.spacing.for_link(now);
+        let may_append = for_link.writes.is_none();
         let mut owed = self.take_owed(commit, ticked && may_append, shared);
         self.finish_rounds(raft, confirmation, commit, &mut owed);
 
         // Records that nobody waits for go with the next round, or at the next tick.
         let is_awaited = || self.proposals.iter().any(|proposal| proposal.waiter.is_some());
         self.is_overdue = (self.is_overdue || ticked && may_append) && !self.proposals.is_empty();
-        let may_read = self.read_spacing.allows(now);
-        let may_stage = may_append && confirmation.has_room() && !raft.is_transferring_leadership();
+        let for_last = self.spacing.for_last_round(shared, confirmation, now);
+        self.waits =
+            Waits { reads: for_link.reads.max(for_last), writes: for_link.writes.max(for_last) };
+        let may_stage = self.waits.writes.is_none()
+            && confirmation.has_room()
+            && !raft.is_transferring_leadership();
         let has_room = self.rounds.len() + self.staging.rounds() < ROUNDS_IN_FLIGHT;
         let mut staged = Staged::default();
         let appended_bytes: u64 = self.rounds.iter().map(|round| round.bytes).sum();
@@ -225,18 +236,16 @@ impl Leading {
         }
         staged.entries.extend(self.step.take_if(|_| may_stage).map(membership_entry));
         let entries: Vec<_> = staged.entries.iter().map(|entry| entry.data.clone()).collect();
-        let durable =
-            claim(raft, shared, !entries.is_empty() || ticked && raft.durable() > commit.index);
+        self.is_claim_due = (self.is_claim_due || ticked) && raft.durable() > commit.index;
+        let durable = claim(raft, shared, !entries.is_empty() || self.is_claim_due);
         confirmation.prepare_claim(durable, raft.last_index() + self.staging.entries());
-        if (may_read || !entries.is_empty())
+        if (self.waits.reads.is_none() || !entries.is_empty())
             && let Some(followers) = confirmation.begin(raft, now, &entries)
         {
             self.staging.push(confirmation, staged);
             followers.into_iter().for_each(|follower| raft.send_heartbeat(follower));
-            self.read_spacing.begin(context, now, 1);
-            if !entries.is_empty() {
-                self.write_spacing.begin(context, now, 2);
-            }
+            self.is_claim_due = false;
+            self.spacing.begin(shared, now, !entries.is_empty());
         }
         // A lone voter confirms a round as soon as it begins.
         self.finish_rounds(raft, confirmation, commit, &mut owed);
