@@ -62,6 +62,7 @@ A second of it at 350 had about 90,000 sends, 70,000 bare acknowledgements, 21,0
 | try | result |
 |---|---|
 | Reno in place of BBR, whose pacing is a timer in a request's path | Two runs in turn had a median PUT of 42 and 44 ms, against 55 and 60, and we believed them. Side by side it was 55 against 53, with 3% more cores. On loopback BBR's median socket paces at 50 GB/s. |
+| Thin link-time optimization, with the same profile | Side by side, twice: 2 and 3% fewer cores under `live`, and 3 and 2% under `mix`. Its last step alone took over 8 minutes of a processor, for which the suite would wait. `CARGO_PROFILE_RELEASE_LTO=thin` gives it. |
 | Each server pinned to 8, 4 or 2 processors | 1 to 2%, 3 to 5% and 7 to 8% fewer cores, in one run each. The worst p99 of `live` went from 248 ms to 266, 375 and 406. |
 | Huge pages from the first touch | 12 to 13% less time in the program, and as much more in the kernel. The p99 of a PUT went from 189 to 295 ms. |
 | Frames of under 200 KiB on the ordering connection | Side by side, 2 and 3% fewer cores, and an order that was 10% longer. Pings would wait behind shares. |
