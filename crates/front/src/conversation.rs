@@ -14,7 +14,8 @@ use http::request::Parts;
 use http::{Method, Version};
 use shardwright_s3::proxying::{
     self, Arrivals, Challenge, CloseSignal, Crossed, Framing, HOP_HEADER_COPIES, Head, Heading,
-    Host, Input, LATE_CHALLENGE, Latest, Link, MustBeLast, RefusedEncoder, Steward, send,
+    Host, Input, LATE_CHALLENGE, Latest, Link, MustBeLast, ObjectWrite, RefusedEncoder, Scope,
+    Steward, send,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
@@ -293,15 +294,33 @@ impl Conversation<'_> {
         let method = parts.method.clone();
         let version = std::mem::replace(&mut parts.version, Version::HTTP_11);
         self.prepare(&mut parts);
-        let (recorder, reply) = if let Some(write) = write {
+        if !follows_unanswered {
+            predecessors.forget();
+        }
+        let scope = if is_spooled { None } else { gateway.scope_of(&parts) };
+        let (recorder, reply) = if let Some(write) = write.or_else(|| scope.as_ref()?.write()) {
+            terms.signer = presence.attend(&mut parts);
+            if terms.signer.is_some() {
+                gateway.order.passings.note_write(&write.sender, &write.path);
+                terms.signed = Some((write.clone(), Instant::now()));
+            }
             // It may be a stranger's, so it must not hold its key's place while it waits.
-            if !credentials::is_checkable(&parts) {
+            if !is_spooled || !credentials::is_checkable(&parts) {
                 predecessors.settled().await;
             } else if credentials::is_encoders(&parts) && !is_strangers.load(Ordering::Relaxed) {
                 link.note_encoders_write(true);
             }
-            let placed =
-                link.place(&write, (&parts.headers, is_last), turn, follows_unanswered).await;
+            // Batches need no order among themselves, but must wait as any write does for what has reached the kernel.
+            let claimed = matches!(scope, Some(Scope::Bucket { .. }))
+                .then(|| ObjectWrite { path: link.number().to_string(), ..write.clone() });
+            let placed = link
+                .place(
+                    claimed.as_ref().unwrap_or(&write),
+                    (&parts.headers, is_last),
+                    turn,
+                    follows_unanswered,
+                )
+                .await;
             let (turn, must_be_last) = (placed.turn, placed.must_be_last.is_some());
             let was_in_time = gateway.challenges.was_in_time(&parts, link.client_address());
             let refusal = async move {
@@ -310,8 +329,8 @@ impl Conversation<'_> {
                 }
                 (!was_in_time.await).then(|| invalid(LATE_CHALLENGE))
             };
-            terms.signer = presence.attend(&mut parts);
-            let (recorder, mut reply) = gateway.spool(parts, write, turn, refusal, predecessors);
+            let (recorder, mut reply) =
+                gateway.enter(parts, (write, scope), turn, refusal, predecessors);
             if must_be_last {
                 let (cross, mut crossed) = oneshot::channel();
                 terms.crossing = Some(cross);
@@ -331,7 +350,10 @@ impl Conversation<'_> {
             if !method.is_safe() {
                 terms.signer = presence.attend(&mut parts);
             }
-            gateway.pass(parts, turn, predecessors).await
+            if let Some(scope) = scope {
+                gateway.order.await_earlier_in(&scope, turn, None).await;
+            }
+            gateway.pass(parts)
         };
         let (_sent, sent) = oneshot::channel();
         let tape = recorder.tape().clone();

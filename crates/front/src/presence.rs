@@ -7,6 +7,7 @@
 //! The kernel is asked each time, since the connection's reader may be waiting for room, or for an earlier write.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use http::request::Parts;
 use shardwright_s3::proxying::GRACE;
@@ -53,9 +54,9 @@ impl Signer {
         }
     }
 
-    /// Whether its last bytes have lain unread for that long.
-    pub fn is_neglected(&self) -> bool {
-        self.client.peer.silent_for() > GRACE
+    /// How long ago its last bytes reached the kernel.
+    pub fn silent_for(&self) -> Duration {
+        self.client.peer.silent_for()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use shardwright_s3::proxying::{GRACE, Input};
+use shardwright_s3::proxying::{GRACE, Input, ObjectWrite};
 use tokio::io::AsyncRead;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -20,6 +20,8 @@ pub struct Terms {
     /// For a write that [must be last](shardwright_s3::proxying::MustBeLast). It is told if a request follows.
     pub crossing: Option<oneshot::Sender<()>>,
     pub signer: Option<Signer>,
+    /// For a signed write that has a place, with the time at which its head was read.
+    pub signed: Option<(ObjectWrite, Instant)>,
 }
 
 /// If this fails, the tape is cut, and no further request can be read.
@@ -27,15 +29,22 @@ pub async fn record(
     input: &mut Input<impl AsyncRead + Unpin>,
     mut recorder: Recorder,
     gateway: &Gateway,
-    Terms { mut crossing, signer }: Terms,
+    Terms { mut crossing, signer, signed }: Terms,
 ) -> io::Result<()> {
     // A hang-up comes behind the bytes in the client's kernel, so it looks new however long those were kept waiting.
-    let mut was_kept_waiting = signer.as_ref().is_some_and(Signer::is_neglected);
+    let unread_for = signer.as_ref().map(Signer::silent_for).unwrap_or_default();
+    let (mut was_kept_waiting, came_at) = (unread_for > GRACE, Instant::now() - unread_for);
+    let could_undo = |(write, read_at): &(ObjectWrite, Instant)| {
+        gateway.order.passings.could_undo(&write.sender, &write.path, came_at.min(*read_at))
+    };
     let mut discarded_bytes = 0;
     while discarded_bytes <= MAX_DISCARDED_BYTES {
         let (piece, is_last) = gateway.patiently(input.piece()).await?;
         discarded_bytes += if recorder.tape().is_settled() { piece.len() } else { 0 };
-        if is_last && was_kept_waiting && signer.as_ref().is_some_and(Signer::has_left) {
+        if is_last
+            && (was_kept_waiting || signed.as_ref().is_some_and(could_undo))
+            && signer.as_ref().is_some_and(Signer::has_left)
+        {
             recorder.forsake();
             return Ok(());
         }

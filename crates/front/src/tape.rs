@@ -445,6 +445,10 @@ impl Tape {
     /// Waits for the whole body, and returns it. One that is cut or too large is returned in part.
     pub async fn text(&self) -> String {
         self.until(|state| state.end.is_some() || state.is_too_large()).await;
+        self.text_so_far()
+    }
+
+    pub fn text_so_far(&self) -> String {
         let pieces = Vec::from_iter(self.0.lock().pieces.iter().cloned());
         String::from_utf8_lossy(&pieces.concat()).into_owned()
     }

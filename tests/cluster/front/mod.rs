@@ -2,6 +2,7 @@
 //! stand-in servers that fail on cue.
 
 mod copies;
+mod crossing;
 mod doubts;
 mod idle;
 mod ids;

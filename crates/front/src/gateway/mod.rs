@@ -23,7 +23,6 @@ use crate::credentials;
 use crate::delivery::Delivery;
 use crate::download;
 use crate::facts::Repeat;
-use crate::http1;
 use crate::metrics::Metrics;
 use crate::order::{Order, Predecessors, SILENCE_PERIOD};
 use crate::reply::{Pieces, Reply};
@@ -108,6 +107,11 @@ impl Gateway {
         ObjectWrite::of(head, &self.domains)
     }
 
+    /// What any other write may touch.
+    pub fn scope_of(&self, head: &Parts) -> Option<Scope> {
+        Scope::of(head, &self.domains)
+    }
+
     /// Counts and logs a write that is refused here.
     pub fn refuse(&self, head: &Parts, reply: Reply) -> Reply {
         self.count(head.uri.path(), &reply);
@@ -150,22 +154,29 @@ impl Gateway {
         Reply::new(status, "application/json", format!("{report}\n"))
     }
 
-    /// Begins a write that goes on whether or not anybody waits for its answer, unless it has a refusal.
-    pub fn spool(
+    /// Gives a write its place, and begins it unless it has a refusal. It goes on whether or not anybody waits for its
+    /// answer. It is spooled unless it has a scope, as a copy does.
+    pub fn enter(
         self: &Arc<Self>,
         head: Parts,
-        write: ObjectWrite,
+        (write, scope): (ObjectWrite, Option<Scope>),
         turn: Turn,
         refusal: impl Future<Output = Option<Reply>> + Send + 'static,
         predecessors: &mut Predecessors,
     ) -> (Recorder, Awaited) {
-        let recorder = Recorder::new(Some(self.spool.room(is_playlist(&write.path))));
+        let room = scope.is_none().then(|| self.spool.room(is_playlist(&write.path)));
+        let recorder = Recorder::new(room);
         let tape = recorder.tape().clone();
-        let is_checkable = credentials::is_checkable(&head);
-        let signer = head.extensions.get().cloned();
-        let place = self.order.enter(write, is_checkable, signer, &tape, turn, predecessors);
-        self.writer.recognise(&tape, &place);
-        (recorder, self.carry_out((head, tape, place), None, refusal))
+        let is_checkable = scope.is_none() && credentials::is_checkable(&head);
+        let signer = head.extensions.get().filter(|_| !matches!(scope, Some(Scope::Key { .. })));
+        let place =
+            self.order.enter(write, is_checkable, signer.cloned(), &tape, turn, predecessors);
+        if scope.is_none() {
+            self.writer.recognise(&tape, &place);
+        } else if credentials::has_token(&head) {
+            place.hold_key();
+        }
+        (recorder, self.carry_out((head, tape, place), scope, refusal))
     }
 
     /// Waits for as long as a client may be silent. An encoder that is held back on one connection falls
@@ -216,34 +227,10 @@ impl Gateway {
         }
     }
 
-    /// Passes on a request that is not spooled. Unless it has a place, it ends if nobody waits for its answer.
-    pub async fn pass(
-        self: &Arc<Self>,
-        head: Parts,
-        turn: Turn,
-        last: &mut Predecessors,
-    ) -> (Recorder, Awaited) {
-        let mut recorder = Recorder::new(None);
+    /// Passes on a request that has no place. It ends if nobody waits for its answer.
+    pub fn pass(self: &Arc<Self>, head: Parts) -> (Recorder, Awaited) {
+        let recorder = Recorder::new(None);
         let tape = recorder.tape().clone();
-        if let Some(scope) = Scope::of(&head, &self.domains) {
-            // One that could undo later writes, such as a copy, gets a place ahead of them.
-            if let Some(write) = scope.write() {
-                if !http1::has_body(&head.headers) {
-                    recorder.push(Bytes::new(), true);
-                }
-                let signer =
-                    head.extensions.get().filter(|_| matches!(scope, Scope::Bucket { .. }));
-                let place = self.order.enter(write, false, signer.cloned(), &tape, turn, last);
-                if credentials::has_token(&head) {
-                    place.hold_key();
-                }
-                return (
-                    recorder,
-                    self.carry_out((head, tape, place), Some(scope), async { None }),
-                );
-            }
-            self.order.await_earlier_in(&scope, turn, None).await;
-        }
         let servers = self.servers.clone();
         let repeat = if head.method.is_safe() { Repeat::Freely } else { Repeat::IfUnsent };
         let (gateway, began) = (self.clone(), Instant::now());

@@ -131,13 +131,12 @@ impl Write {
         tokio::spawn(self.send_body(near, peer.clone()));
         let (mut input, presence) = (Input::new(far), Presence::of(peer.clone()));
         let mut head = input.head().await.unwrap().parts;
-        let terms = Terms { signer: presence.attend(&mut head), crossing: None };
+        let terms = Terms { signer: presence.attend(&mut head), ..Terms::default() };
         let turn = Turn { number: number as u64 + 1, before: number as u64 + 1 };
         let last = &mut Predecessors::default();
-        let (mut recorder, reply) = match gateway.write_in(&head) {
-            Some(write) => gateway.spool(head, write, turn, async { None }, last),
-            None => gateway.pass(head, turn, last).await,
-        };
+        let scope = (self.kind == Kind::Copy).then(|| gateway.scope_of(&head).unwrap());
+        let write = gateway.write_in(&head).or_else(|| scope.as_ref()?.write()).unwrap();
+        let (mut recorder, reply) = gateway.enter(head, (write, scope), turn, async { None }, last);
         let tape = Recorder::tape(&recorder).clone();
         recorder.charge(WRITE_BYTES);
         let (_, reply) = tokio::join!(biased; record(&mut input, recorder, &gateway, terms), reply);

@@ -4,16 +4,22 @@
 //! Among the writes of one credential:
 //!
 //! - those to one key are stored in the order of their arrival, and so are those on one connection,
-//!   except that no segment waits for a playlist;
+//!   except that a segment waits for a playlist only if it is [`replacing`] a file which that names;
 //! - a playlist is stored after the earlier writes in or below its directory, and the segments that it names;
 //! - a backlog of segments is sent oldest first, or on a narrow link none would be stored until all were.
 //!
-//! A segment waits only for earlier segments, and a playlist only for segments and earlier playlists,
+//! Any other segment waits only for earlier segments, and a playlist only for segments and earlier playlists,
 //! so there is no cycle. No wait has a deadline: an earlier write whose client has fallen silent is cut,
 //! and so never takes effect. That is soon if a whole write of its key is stored in its stead. Such a write passes it only
 //! when it waits for nothing else.
 
+mod passing;
+mod replacing;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +27,8 @@ use parking_lot::Mutex;
 use shardwright_s3::proxying::{Arrivals, ObjectWrite, Scope, Turn, is_playlist, whole_files};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::passing::Passings;
+use self::replacing::Replacing;
 use crate::facts::Fate;
 use crate::flaws::Flaw;
 use crate::mpd;
@@ -43,7 +51,9 @@ type Name = ([u8; 32], String, u64);
 #[derive(Default)]
 pub struct Order {
     pub arrivals: Arc<Arrivals>,
+    pub passings: Passings,
     writes: Mutex<BTreeMap<Name, Entry>>,
+    replacing: Mutex<Replacing>,
 }
 
 struct Entry {
@@ -67,6 +77,11 @@ pub struct Predecessors {
 }
 
 impl Predecessors {
+    /// Notes that they all have their answers. One that is still being called off then holds up only its own keys.
+    pub fn forget(&mut self) {
+        (self.segment, self.playlist) = (None, None);
+    }
+
     pub async fn settled(&self) {
         for tape in self.segment.iter().chain(&self.playlist) {
             tape.settled().await;
@@ -86,6 +101,7 @@ pub struct Place {
     /// The idle writes of its key that it has passed.
     passed: Mutex<Vec<Tape>>,
     may_pass: bool,
+    is_replacing: bool,
     is_stored: bool,
 }
 
@@ -108,6 +124,9 @@ impl Order {
         let name = (write.sender, write.path, last.count);
         let entered_at = Instant::now();
         tape.note_placed();
+        // Whoever signs a write sees its answer, and so orders the next one itself.
+        let is_replacing =
+            is_checkable && signer.is_none() && !write.is_delete && self.note_put(&name, tape);
         let entry = Entry {
             tape: tape.clone(),
             entered_at,
@@ -128,8 +147,20 @@ impl Order {
             on_connection,
             passed: Mutex::default(),
             may_pass: !write.names_version,
+            is_replacing,
             is_stored: false,
         }
+    }
+
+    /// Says whether it is [`replacing`] a file. One that follows an unfinished write of its key is that one's repeat.
+    fn note_put(&self, name: &Name, tape: &Tape) -> bool {
+        if is_playlist(&name.1) {
+            self.replacing.lock().add_playlist(name, tape);
+            return false;
+        }
+        let first = (name.0, name.1.clone(), 0);
+        let is_repeat = self.writes.lock().range(&first..name).any(|(_, it)| !it.tape.is_whole());
+        !is_repeat && self.replacing.lock().add_file(name)
     }
 
     pub async fn await_earlier_in(&self, scope: &Scope, turn: Turn, own: Option<&Place>) {
@@ -140,22 +171,27 @@ impl Order {
     }
 
     /// The writes that one which is not spooled must follow. A signed one whose client still waits is concurrent
-    /// with it. Where it may touch any key of a bucket, it follows only whole ones.
+    /// with it. Where it may touch any key of a bucket, it follows no encoder's that is still arriving.
     fn earlier_in(&self, scope: &Scope, turn: Turn, own: Option<&Place>) -> Vec<Tape> {
         let before = own.map_or(turn.before << COUNT_SHIFT, |it| it.name.2);
         let writes = self.writes.lock();
         let of = |sender: [u8; 32], path: &str| {
             writes.range((sender, path.to_owned(), 0)..).take_while(move |(it, _)| it.0 == sender)
         };
-        let is_left =
-            |it: &Entry| it.tape.is_whole() && it.signer.as_ref().is_none_or(Signer::has_left);
+        let is_left = |it: &Entry| it.signer.as_ref().map_or(it.tape.is_whole(), Signer::has_left);
         let found: Vec<_> = match scope {
-            Scope::Key { write, source, .. } => [Some(&write.path), source.as_ref()]
+            Scope::Key { write, source, is_change } => [Some(&write.path), source.as_ref()]
                 .into_iter()
                 .flatten()
                 .flat_map(|path| of(write.sender, path).take_while(move |(it, _)| it.1 == *path))
-                .filter(|(_, it)| it.holds_key || it.tape.is_whole())
-                .filter(|(_, it)| it.signer.as_ref().is_none_or(Signer::has_left))
+                .filter(|(name, it)| {
+                    let is_followed = (it.holds_key || it.tape.is_whole())
+                        && it.signer.as_ref().is_none_or(Signer::has_left);
+                    if !is_followed && *is_change && name.1 == write.path && name.2 < before {
+                        self.passings.note_passed(&name.0, &name.1);
+                    }
+                    is_followed
+                })
                 .collect(),
             Scope::Bucket { sender: Some(sender), prefix, .. } => of(*sender, prefix)
                 .take_while(|(name, _)| name.1.starts_with(prefix))
@@ -201,10 +237,6 @@ impl Place {
         &self.name.1
     }
 
-    fn directory(&self) -> &str {
-        &self.path()[..self.path().rfind('/').map_or(0, |slash| slash + 1)]
-    }
-
     /// Keeps a segment back while two older ones of its directory wait for nothing but the servers.
     pub async fn await_backlog(&self) {
         while let Some(older) = self.ahead_in_backlog() {
@@ -213,7 +245,7 @@ impl Place {
     }
 
     fn ahead_in_backlog(&self) -> Option<Tape> {
-        let (sender, directory) = (self.name.0, self.directory());
+        let (sender, directory) = (self.name.0, directory_of(self.path()));
         let can_wait = !is_playlist(self.path()) && self.tape.can_wait();
         let mut writes = self.order.writes.lock();
         let mut older = Vec::from_iter(
@@ -242,6 +274,9 @@ impl Place {
         }
         self.order.arrivals.read_before(self.turn.before).await;
         self.await_connection().await;
+        while let Some(playlist) = self.replaced_files_playlist() {
+            playlist.settled().await;
+        }
         while let Some(tape) = self.earlier_write() {
             tokio::select! {
                 biased;
@@ -255,7 +290,7 @@ impl Place {
         // They are noted before the playlist has ended, when the next segment may have begun.
         let (certain, arriving) = self.neighbours();
         for neighbour in certain {
-            neighbour.tape.settled().await;
+            self.await_neighbour(&neighbour).await;
         }
         if arriving.is_empty() {
             return;
@@ -263,8 +298,23 @@ impl Place {
         self.tape.allow_reserve();
         let named = named_in(&self.tape.text().await, arriving);
         for neighbour in named {
-            neighbour.tape.settled().await;
+            self.await_neighbour(&neighbour).await;
         }
+    }
+
+    fn replaced_files_playlist(&self) -> Option<Tape> {
+        self.is_replacing.then(|| self.order.replacing.lock().one_that_names(&self.name))?
+    }
+
+    async fn await_neighbour(&self, neighbour: &Neighbour) {
+        while !self.is_followed_by(neighbour.count)
+            && timeout(TOGETHER, neighbour.tape.settled()).await.is_err()
+        {}
+    }
+
+    /// Whether the write with this count may be waiting for this playlist.
+    fn is_followed_by(&self, count: u64) -> bool {
+        self.order.replacing.lock().has_one_between(&self.name, count)
     }
 
     /// Waits for the writes that it follows on its connection.
@@ -326,15 +376,21 @@ impl Place {
         &self,
         writes: &'a BTreeMap<Name, Entry>,
     ) -> impl DoubleEndedIterator<Item = &'a Tape> {
-        let name = |count| (self.name.0, self.name.1.clone(), count);
-        let earlier = writes.range(name(0)..name(self.name.2)).map(|(_, entry)| entry);
-        earlier.filter(|it| it.holds_key || it.tape.is_whole()).map(|it| &it.tape)
+        let first = (self.name.0, self.name.1.clone(), 0);
+        let holds = |((sender, path, _), it): &(&Name, &Entry)| {
+            let holds = it.holds_key || it.tape.is_whole();
+            if !holds {
+                self.order.passings.note_passed(sender, path);
+            }
+            holds
+        };
+        writes.range(&first..&self.name).filter(holds).map(|(_, it)| &it.tape)
     }
 
     /// The puts of other keys, in or below this playlist's directory, that it must wait for, and those that it may name.
     fn neighbours(&self) -> (Vec<Neighbour>, Vec<Neighbour>) {
         let (sender, path, own_count) = &self.name;
-        let directory = self.directory();
+        let directory = directory_of(path);
         let writes = self.order.writes.lock();
         writes
             .range((*sender, directory.to_owned(), 0)..)
@@ -343,8 +399,10 @@ impl Place {
                 other != path && !entry.is_delete && entry.is_checkable
             })
             .filter(|((_, other, count), _)| count < own_count || !is_playlist(other))
+            .filter(|((_, _, count), _)| !self.is_followed_by(*count))
             .map(|((_, other, count), Entry { tape, entered_at, .. })| Neighbour {
                 file: other.rsplit('/').next().unwrap_or_default().to_owned(),
+                count: *count,
                 is_earlier: count >> COUNT_SHIFT < self.turn.before,
                 had_begun: tape.has_begun(),
                 was_whole: tape.is_whole() && *entered_at <= self.entered_at + TOGETHER,
@@ -358,8 +416,24 @@ impl Drop for Place {
     fn drop(&mut self) {
         self.passed.get_mut().iter().for_each(|tape| tape.note_passed(self.is_stored));
         self.order.writes.lock().remove(&self.name);
+        self.order.replacing.lock().remove(&self.name);
         self.tape.settle();
     }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// It has a slash at each end.
+fn bucket_of(path: &str) -> &str {
+    path.match_indices('/').nth(1).map_or("", |(at, _)| &path[..=at])
+}
+
+fn directory_of(path: &str) -> &str {
+    &path[..path.rfind('/').map_or(0, |slash| slash + 1)]
 }
 
 /// The earlier batches of deletes in a write's bucket whose clients have left, or have been told that they failed.
@@ -368,10 +442,8 @@ fn batches_in_doubt<'a>(
     writes: &'a BTreeMap<Name, Entry>,
     (sender, path, count): &Name,
 ) -> impl Iterator<Item = &'a Tape> + use<'a> {
-    let bucket = path.match_indices('/').nth(1).map_or("", |(at, _)| &path[..=at]);
-    let name = |count| (*sender, bucket.to_owned(), count);
-    let has_left =
-        |it: &Entry| it.tape.is_whole() && it.signer.as_ref().is_some_and(Signer::has_left);
+    let name = |count| (*sender, bucket_of(path).to_owned(), count);
+    let has_left = |it: &Entry| it.signer.as_ref().is_some_and(Signer::has_left);
     let batches = writes.range(name(0)..name(*count)).map(|(_, entry)| entry);
     batches.filter(move |it| it.tape.is_doubted() || has_left(it)).map(|it| &it.tape)
 }
@@ -379,6 +451,7 @@ fn batches_in_doubt<'a>(
 struct Neighbour {
     /// The last part of its path.
     file: String,
+    count: u64,
     is_earlier: bool,
     had_begun: bool,
     /// It is whole, and did not come long after the playlist.
@@ -406,62 +479,4 @@ fn named_in(playlist: &str, mut segments: Vec<Neighbour>) -> Vec<Neighbour> {
         segments.retain(|segment| segment.is_earlier);
     }
     segments
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::tape::Recorder;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_backlog_goes_oldest_first_and_each_playlist_follows_only_its_own_segments() {
-        let order = Arc::<Order>::default();
-        let enter = |path: String, number| {
-            let mut recorder = Recorder::new(None);
-            recorder.push("#EXTM3U\n".into(), true);
-            recorder.tape().prove();
-            let write =
-                ObjectWrite { sender: [0; 32], path, is_delete: false, names_version: false };
-            let turn = Turn { number, before: number };
-            order.enter(write, true, None, recorder.tape(), turn, &mut Predecessors::default())
-        };
-        let (mut segments, mut playlists) = (Vec::new(), Vec::new());
-        for number in 1..=5 {
-            segments.push(enter(format!("b/{number}.ts"), 2 * number));
-            playlists.push(enter("b/a.m3u8".into(), 2 * number + 1));
-            tokio::time::advance(2 * TOGETHER).await;
-        }
-        for playlist in playlists {
-            let going = Vec::from_iter(segments.iter().map(|it| it.ahead_in_backlog().is_none()));
-            assert_eq!(going, [true, true, false, false, false][..going.len()]);
-            assert!(timeout(TOGETHER, playlist.await_turn()).await.is_err());
-            segments.remove(0);
-            timeout(TOGETHER, playlist.await_turn()).await.unwrap();
-        }
-    }
-
-    #[test]
-    fn a_playlist_waits_only_for_an_arriving_segment_that_it_may_name() {
-        for (playlist, had_begun, waits) in [
-            ("#EXTM3U\n#EXTINF:2,\n7 a.ts\n", false, true),
-            ("#EXTM3U\r\n#EXTINF:2,\r\nhttp://cdn/v/7%20a.ts?k=1\r\n", true, true),
-            ("#EXTM3U\n#EXT-X-MAP:URI=\"7 a.ts\"\n", true, true),
-            ("#EXTM3U\n#EXTINF:2,\n17 a.ts\n", true, false),
-            ("#EXTM3U\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"7 a.ts\"\n", true, false),
-            ("#EXTM3U\n#EXT-X-PART:URI=\"7 a.ts\",BYTERANGE=\"9@0\"\n", true, false),
-            ("#EXTM3U\n#EXT-X-PART:URI=\"7 a.ts\"\n", true, true),
-            ("#EXTM3U\n#EXT-X-MAP:URI=\"7 a.ts\",BYTERANGE=\"9@0\"\n", true, false),
-            ("#EXTM3U\n#EXT-X-BYTERANGE:9@0\n#EXTINF:2,\n7 a.ts\n", true, false),
-            ("#EXTM3U\n#EXT-X-BYTERANGE:9@0\n6.ts\n7 a.ts\n", true, true),
-            ("#EXTM3U\n#EXT-X-BYTERANGE:9@0\n7 a.ts\n#EXT-X-ENDLIST\n", true, true),
-            ("<MPD availabilityStartTime=\"\">", true, true),
-            ("<MPD availabilityStartTime=\"\">", false, false),
-            ("<MPD><SegmentTemplate availabilityTimeComplete=\"false\">", true, false),
-        ] {
-            let tape = Recorder::new(None).tape().clone();
-            let file = "7 a.ts".into();
-            let segment = Neighbour { file, is_earlier: true, had_begun, was_whole: false, tape };
-            assert_eq!(named_in(playlist, vec![segment]).len(), usize::from(waits), "{playlist}");
-        }
-    }
 }
