@@ -14,7 +14,7 @@ Five paths began an attempt: a retry, a hedge, a stand-in, an early send and a r
 | What it costs | `Course::price` |
 | A key is freed with a `Fate` | `Place::settle` |
 
-There is a fourth fate beside stored, refused and called off: *unknowable*. The servers refuse a call-off whose credential has expired, and a client with an id of its own may be repeating the write. Holding the key for ever would help neither.
+There is a fourth fate beside stored, refused and called off: *unknowable*. The servers refuse a call-off whose token or temporary key has expired or been revoked, and a client with an id of its own may be repeating the write. Holding the key for ever would help neither.
 
 ## Choices
 

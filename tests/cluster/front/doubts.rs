@@ -1,8 +1,9 @@
 //! Writes that may take effect after their keys have been written again.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
+use shardwright_api::CALL_OFF_HEADER;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
@@ -112,6 +113,33 @@ async fn an_upload_that_the_spool_cannot_keep_is_called_off_before_its_keys_next
     origin.front.until("stored_writes", 1).await;
     end.arrive().await;
     assert!(origin.stored("show.ts").await.unwrap() == "later");
+}
+
+#[tokio::test]
+async fn an_upload_that_has_outlasted_its_url_is_called_off_and_the_url_allows_nothing_else() {
+    const LIFETIME: Duration = Duration::from_secs(3);
+    let (origin, mut delayed) = Origin::with_delays("", true).await;
+    let (url, key) =
+        (origin.front.url(&format!("/{BUCKET}/live/key")), origin.cluster.credentials());
+    let (end, url) = eventually("an upload to reach its end", async || {
+        let url = Request::new("PUT", &url).presigned(&key, LIFETIME);
+        let mut client = origin.send((Request::new("PUT", &url).head(2) + "x").as_bytes()).await;
+        sleep(2 * LIFETIME).await;
+        client.write_all(&[LAST]).await?;
+        _ = client.read_to_end(&mut Vec::new()).await;
+        Ok((delayed.try_recv()?, url))
+    })
+    .await;
+    let mut start = [0; 12];
+    origin.send(&origin.signed_put("key", b"later")).await.read_exact(&mut start).await.unwrap();
+    assert_eq!(&start, b"HTTP/1.1 200");
+    end.arrive().await;
+    assert_eq!(origin.stored("key").await.unwrap(), "later");
+
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let put = Request::new("PUT", &url).header(&format!("{CALL_OFF_HEADER}: true"));
+    let (status, why) = put.header(&format!("shardwright-write-id: {now_ms} proxy 1")).send().await;
+    assert!(status == 403 && why.contains("expired"), "{why}");
 }
 
 /// Each of the two fits only the spool's reserve.

@@ -23,6 +23,7 @@ use crate::body::raw::RawBody;
 use crate::reply::error::from_service;
 use crate::request::Request;
 use crate::request::head::SESSION_TOKEN;
+use crate::write::settling;
 
 /// How often a long request checks that its credential has not been revoked.
 pub const RECHECK_PERIOD: Duration = Duration::from_secs(1);
@@ -252,7 +253,12 @@ impl Authenticator {
         let (Signer { caller, key, derived }, held) = {
             let check = pin!(async {
                 let signer = self.signer(service, signature.access_key, session_token).await?;
-                expiry::at_present(service, |now| signature.check_time(now, request)).await?;
+                let check = |now| {
+                    signature.check_time(now, request).or_else(|late| {
+                        signature.check_time(settling::began(request, now).ok_or(late)?, request)
+                    })
+                };
+                expiry::at_present(service, check).await?;
                 Ok(signer)
             });
             unauthorised.check(&raw_body.connection, (head, 0), check).await?

@@ -59,8 +59,7 @@ impl Once {
 /// The id of a write, if it has one. The client's own goes before a proxy's, since more copies share it.
 pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result<Option<Once>> {
     let Request { head, query, .. } = request;
-    let is_own = head.headers.contains_key(ONCE_HEADER);
-    let name = if is_own { ONCE_HEADER } else { HEADER };
+    let (name, is_own) = header_in(&head.headers);
     let Some(text) = header(&head.headers, name)?.filter(|_| !request.reads()) else {
         return Ok(None);
     };
@@ -97,6 +96,16 @@ pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result
         series: is_playlist.then(|| hash(&[balancer])),
     };
     Ok(Some(Once { id, is_own, is_settled: Arc::default() }))
+}
+
+/// The date in a write's id, which nobody has verified.
+pub fn date_ms(headers: &HeaderMap) -> Option<u64> {
+    let (name, is_own) = header_in(headers);
+    Some(parse(header(headers, name).ok()??, is_own)?.0.ms)
+}
+
+fn header_in(headers: &HeaderMap) -> (&'static str, bool) {
+    if headers.contains_key(ONCE_HEADER) { (ONCE_HEADER, true) } else { (HEADER, false) }
 }
 
 fn short_hash(text: &str) -> u64 {
