@@ -22,6 +22,8 @@ use crate::shared::Steering;
 
 /// So many servers are compared. With a few slow ones in a set, two would too often both be slow.
 const COMPARED: usize = 3;
+/// One more is for each so many bytes of a segment. A slow server delays the largest most, and those are few.
+const BYTES_PER_COMPARED: u64 = 1 << 20;
 /// With so many servers, the leader gets no segment. It answers soonest, and would otherwise get the most.
 const SPARING_LEADER: usize = 16;
 /// A server may have up to 150% of the average number of requests in flight.
@@ -100,10 +102,11 @@ pub(crate) fn choose<'a>(
     let is_spread = job.kind == Kind::Read && home.1.id().is_some();
     let width = if is_spread { 1 + (slot.heat / HEAT_PER_SERVER) as usize } else { 1 };
     let turn = slot.heat as usize % width.min(ranked.len());
-    let wanted = (turn + COMPARED).min(ranked.len());
+    let among = COMPARED + (job.placed_bytes().unwrap_or(0) / BYTES_PER_COMPARED) as usize;
+    let wanted = (turn + among).min(ranked.len());
     ranked.select_nth_unstable_by_key(wanted - 1, |(rank, _)| *rank);
     ranked[..wanted].sort_unstable_by_key(|(rank, _)| *rank);
-    let in_turn = ranked[..wanted].iter().cycle().skip(turn).take(wanted.min(COMPARED));
+    let in_turn = ranked[..wanted].iter().cycle().skip(turn).take(wanted.min(among));
     let read = |offer: Offer| {
         let reading = offer.1.read(now);
         let refusal = if refuses(&offer) { REFUSAL_LAG } else { Duration::ZERO };

@@ -20,7 +20,7 @@ const LONGEST_ARRIVAL: Duration = Duration::from_millis(500);
 const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(500);
 /// A hedge that could not be sent is considered again after this long at least.
 const LEAST_PAUSE: Duration = Duration::from_millis(5);
-/// Neither a segment that takes less of a link than this, nor such an error in a backlog, does much harm.
+/// Such an error in a backlog does little harm, and nor does a segment that adds half as much.
 const SLIGHT_BACKLOG: Duration = Duration::from_millis(20);
 
 /// A request. Its owner sends each [`Trip`] that this gives, and reports how that ends.
@@ -41,6 +41,8 @@ pub struct Errand {
     /// It is itself another client's timed attempt.
     must_be_prompt: bool,
     referral: Option<Referral>,
+    /// The hash of the address of the server that has been too busy for it.
+    declined_by: Option<u64>,
 }
 
 impl Errand {
@@ -63,6 +65,7 @@ impl Errand {
             may_hedge: true,
             must_be_prompt: false,
             referral: None,
+            declined_by: None,
         }
     }
 
@@ -104,8 +107,10 @@ impl Errand {
             self.slot.keeper = Some(keeper.address_hash);
             keys.set_keeper(self.job.key, keeper.address_hash);
         }
+        let others = offers.clone().filter(|(_, it)| Some(it.address_hash) != self.declined_by);
+        let (steering, job) = (&self.steering, (&self.job, self.slot));
         let Choice { offer, reading, is_home, is_detour } =
-            choose(&self.steering, (&self.job, self.slot), offers)?;
+            choose(steering, job, others).or_else(|| choose(steering, job, offers))?;
         if is_detour {
             count(&self.steering.counts().detours);
         }
@@ -127,7 +132,7 @@ impl Errand {
     fn backlog_to_bear(&self, reading: &Reading) -> Option<Duration> {
         let Kind::Put(Some(_)) = self.job.kind else { return None };
         let cost = reading.report?.cost_of(self.job.placed_bytes()?);
-        let is_costly = cost >= SLIGHT_BACKLOG.max(2 * self.steering.0.usual[0].median());
+        let is_costly = cost >= (SLIGHT_BACKLOG / 2).max(self.steering.0.usual[0].median());
         (is_costly && self.referral.is_none()).then_some(reading.backlog + SLIGHT_BACKLOG)
     }
 
@@ -164,7 +169,7 @@ impl Errand {
         let others = offers.filter(|(_, it)| !Arc::ptr_eq(it, late) && it.id().is_some());
         let choice = choose(&self.steering, (&self.job, Slot::default()), others)?;
         // If that one keeps its clients waiting too, the cause is common to all.
-        if !choice.reading.overdue.is_zero() || !pay() {
+        if !choice.offer.1.read(now).lag.is_zero() || !pay() {
             return None;
         }
         self.may_hedge = false;
@@ -194,6 +199,7 @@ impl Errand {
             }
             Outcome::Referred(referral) if !trip.is_hedge() => {
                 self.referral = Some(referral);
+                self.declined_by = (referral == Referral::Busy).then(|| trip.gauge().address_hash);
                 match referral {
                     Referral::Keeper(_) | Referral::Busy => _ = count(&counts.referrals),
                     Referral::NotPrompt => self.job.kind = Kind::Other,

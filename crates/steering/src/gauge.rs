@@ -1,7 +1,7 @@
 //! What one client knows of one server's load.
 //!
-//! Its *lag* is how late its answers have just been, and shows a stall. Its *drag* is by how much they have
-//! been slower than usual over some seconds, and shows a weak machine. Its *backlog* is the work that it has
+//! Its *lag* is how late the answers are that it still owes, and shows a stall. Its *drag* is by how much its answers
+//! have been slower than usual over some seconds, and shows a weak machine. Its *backlog* is the work that it has
 //! taken on from all clients, and shows a queue before anybody has waited in it.
 //!
 //! One of many clients sends a server too few puts to average them. So a put that loses to its hedge, or is very
@@ -18,9 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Moment;
 
-/// A lag is forgotten in so many times its length. A server that has stalled is likely to again.
-const FADING: u32 = 8;
-/// A longer lag counts as this much, so that a server which was away is not shunned for long.
+/// A longer wait counts as this much, so that a server which was away is not shunned for long.
 const LONGEST_LAG: Duration = Duration::from_millis(400);
 /// Each wait makes up this part of the drag.
 const DRAG_WEIGHT: f64 = 0.125;
@@ -54,8 +52,6 @@ struct State {
     report: Option<Report>,
     heard_at: Option<Moment>,
     busy_until: Moment,
-    /// When the worst recent lag will have faded.
-    lags_until: Moment,
     /// The drag, and when it was that.
     drag: (Duration, Moment),
     strikes: u32,
@@ -69,8 +65,6 @@ struct State {
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
     pub lag: Duration,
-    /// The part of the lag that is not over yet.
-    pub overdue: Duration,
     pub drag: Duration,
     pub backlog: Duration,
     pub report: Option<Report>,
@@ -97,11 +91,6 @@ impl Gauge {
         }
     }
 
-    /// How late its answers have lately been.
-    pub fn lag(&self, now: Moment) -> Duration {
-        self.read(now).lag
-    }
-
     /// The requests that it has from this client.
     pub fn in_flight(&self) -> usize {
         self.in_flight.load(Relaxed)
@@ -115,7 +104,6 @@ impl Gauge {
         // What this client has placed there may still be on its way.
         state.busy_until = state.busy_until.max(now + report.unwrap_or_default().backlog);
         if report.is_some_and(|it| it.is_slow) {
-            state.lags_until = state.lags_until.max(now + LONGEST_LAG * FADING);
             let strikes = state.strikes.max(SLOW_STRIKES);
             self.strike(&mut state, strikes, now);
         }
@@ -144,11 +132,12 @@ impl Gauge {
     }
 
     pub(crate) fn read(&self, now: Moment) -> Reading {
-        let State { report, busy_until, lags_until, drag, awaited, .. } = &*self.state.lock();
+        let State { report, busy_until, drag, awaited, .. } = &*self.state.lock();
         let overdue = awaited.first().map_or(Duration::ZERO, |&(due, _)| now.saturating_sub(due));
-        let lag = overdue.max(lags_until.saturating_sub(now) / FADING);
+        let says_slow = report.is_some_and(|it| it.is_slow) && self.is_shunned(now);
+        let lag = if says_slow { overdue.max(LONGEST_LAG) } else { overdue };
         let (drag, backlog) = (faded(*drag, now), busy_until.saturating_sub(now));
-        Reading { lag, overdue, drag, backlog, report: *report }
+        Reading { lag, drag, backlog, report: *report }
     }
 
     pub(crate) fn note_refusal(&self, is_put: bool, now: Moment) {
@@ -204,16 +193,8 @@ impl Gauge {
     }
 
     /// The trip has been answered or given up.
-    pub(crate) fn expect_no_more(&self, due: (Moment, u64), now: Moment) {
+    pub(crate) fn expect_no_more(&self, due: (Moment, u64)) {
         self.state.lock().awaited.remove(&due);
-        self.note_lag(now.saturating_sub(due.0), now);
-    }
-
-    pub(crate) fn note_lag(&self, lag: Duration, now: Moment) {
-        if !lag.is_zero() {
-            let mut state = self.state.lock();
-            state.lags_until = state.lags_until.max(now + lag.min(LONGEST_LAG) * FADING);
-        }
     }
 }
 

@@ -421,3 +421,32 @@ fn a_server_whose_puts_keep_losing_gets_few_and_those_are_hedged_early_until_it_
     assert!(waits[1..].iter().all(|wait| wait.as_millis() < (3 * USUAL_MS).into()), "{waits:?}");
     assert!(offer(false).len() > 75);
 }
+
+#[test]
+fn the_largest_segments_keep_away_from_slow_servers_even_if_a_third_are() {
+    let client = Client::new(true);
+    for gauge in &client.gauges[..3] {
+        gauge.note_excess(Duration::from_millis(80), client.steering.now());
+    }
+    for key in (0..2000).map(|number| format!("/b/{number}.ts")) {
+        let before = client.steering.now();
+        assert!(client.server_for(&key, Kind::Put(Some(4 * MIB))) >= 3, "{key}");
+        client.pass(5);
+        client.gauges[..3].iter().for_each(|it| it.note_excess(Duration::from_millis(20), before));
+    }
+}
+
+#[test]
+fn a_declined_segment_goes_to_another_server_though_that_looks_busier() {
+    let client = Client::new(true);
+    let report = |ms| {
+        client.offers().for_each(|(id, it)| it.note_report(paced(id, ms), client.steering.now()))
+    };
+    report(0);
+    let (mut errand, first) = client.begin("/b/1.ts", Kind::Put(Some(MIB)));
+    report(300);
+    errand.judge(&first, Outcome::Referred(Referral::Busy));
+    assert_ne!(errand.begin(client.offers()).unwrap().server(), first.server());
+    let alone = client.offers().filter(|it| it.0 == first.server());
+    assert!(errand.begin(alone).is_some());
+}

@@ -160,7 +160,7 @@ impl Inner {
         let Some(Timing { class, began, due }) = self.timing.lock().take() else { return };
         let (usual, wait) = (&self.steering.0.usual[class], now.saturating_sub(began));
         if let Some(due) = due {
-            self.gauge.expect_no_more((due, self.number), now);
+            self.gauge.expect_no_more((due, self.number));
             let is_very_late = now > due + (due - began) / 2;
             if self.is_put && (is_very_late || is_served && now <= due) {
                 self.gauge.note_put(began, is_very_late, now);
