@@ -322,6 +322,7 @@ impl Conversation<'_> {
                 )
                 .await;
             let (turn, must_be_last) = (placed.turn, placed.must_be_last.is_some());
+            terms.is_overtaken = placed.is_overtaken;
             let was_in_time = gateway.challenges.was_in_time(&parts, link.client_address());
             let refusal = async move {
                 if let Some(Crossed(why)) = placed.refusal().await {

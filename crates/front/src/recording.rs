@@ -20,6 +20,8 @@ pub struct Terms {
     /// For a write that [must be last](shardwright_s3::proxying::MustBeLast). It is told if a request follows.
     pub crossing: Option<oneshot::Sender<()>>,
     pub signer: Option<Signer>,
+    /// A later write of its key has gone ahead.
+    pub is_overtaken: bool,
     /// For a signed write that has a place, with the time at which its head was read.
     pub signed: Option<(ObjectWrite, Instant)>,
 }
@@ -29,7 +31,7 @@ pub async fn record(
     input: &mut Input<impl AsyncRead + Unpin>,
     mut recorder: Recorder,
     gateway: &Gateway,
-    Terms { mut crossing, signer, signed }: Terms,
+    Terms { mut crossing, signer, is_overtaken, signed }: Terms,
 ) -> io::Result<()> {
     // A hang-up comes behind the bytes in the client's kernel, so it looks new however long those were kept waiting.
     let unread_for = signer.as_ref().map(Signer::silent_for).unwrap_or_default();
@@ -42,7 +44,7 @@ pub async fn record(
         let (piece, is_last) = gateway.patiently(input.piece()).await?;
         discarded_bytes += if recorder.tape().is_settled() { piece.len() } else { 0 };
         if is_last
-            && (was_kept_waiting || signed.as_ref().is_some_and(could_undo))
+            && (was_kept_waiting || is_overtaken || signed.as_ref().is_some_and(could_undo))
             && signer.as_ref().is_some_and(Signer::has_left)
         {
             recorder.forsake();

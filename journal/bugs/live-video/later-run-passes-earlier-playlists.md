@@ -6,7 +6,7 @@
 
 **Cause.** No segment waited for a playlist, and a playlist's versions go one at a time. So a drain stored nearly all files of both runs first. A playlist of the first run even waited for the second run's file, since it named that.
 
-**Fix.** A file counts as *replacing* another if an HLS playlist that came over a second earlier still waits, and names it. It follows all earlier playlists that name it. No playlist that came before it waits for it, or for anything later, so there is no cycle (`order/replacing.rs`).
+**Fix.** A file counts as *replacing* another if an HLS playlist that came over a second earlier still waits, and names it. It follows all earlier playlists that name it, and so does a delete. No playlist that came before it waits for it, or for anything later, so there is no cycle (`order/replacing.rs`).
 
 We did not make every segment wait for older playlists. A drain would then take two writes in turn for each segment, and behind a slow link would never end.
 

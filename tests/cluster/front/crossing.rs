@@ -112,6 +112,35 @@ async fn a_write_that_was_given_up_at_a_frozen_front_undoes_no_later_copy_batch_
 }
 
 #[tokio::test]
+async fn a_put_that_was_given_up_in_a_fronts_line_does_not_undo_a_later_one() {
+    let origin = Origin::new("").await;
+    drop(origin.send(&origin.put("proof", b"")).await);
+    origin.front.until("stored_writes", 1).await;
+    let read = origin.signed("GET", "proof", &[]).head(0);
+    for (number, bytes) in [1, 1, 400 * KIB].repeat(3).into_iter().enumerate() {
+        let (name, mut crowd) = (number.to_string(), Vec::new());
+        let mut kept = origin.send(b"GET /shardwright/front HTTP/1.1\r\nHost: h\r\n\r\n").await;
+        status(&mut kept, "}\n").await;
+        origin.front.process.pause();
+        for reader in 0..600 {
+            if reader == 300 {
+                drop(origin.send(&origin.write_of(Kind::Put(bytes), &name, "a")).await);
+            }
+            crowd.push(origin.send(read.as_bytes()).await);
+        }
+        sleep(Duration::from_millis(250)).await;
+        kept.write_all(&origin.write_of(Kind::Put(1), &name, "b")).await.unwrap();
+        origin.front.process.signal(Signal::CONT);
+        assert_eq!(status(&mut kept, "\r\n").await, 200);
+        for reader in &mut crowd {
+            status(reader, "\r\n").await;
+        }
+        origin.front.until("spooled_writes", 0).await;
+        assert!(origin.stored(&name).await.unwrap() == "b", "a put of {bytes} bytes has undone it");
+    }
+}
+
+#[tokio::test]
 async fn an_encoder_that_is_restarted_in_an_outage_replaces_no_file_before_the_playlists_that_name_it()
  {
     let mut origin = Origin::new("").await;

@@ -126,7 +126,7 @@ impl Order {
         tape.note_placed();
         // Whoever signs a write sees its answer, and so orders the next one itself.
         let is_replacing =
-            is_checkable && signer.is_none() && !write.is_delete && self.note_put(&name, tape);
+            is_checkable && signer.is_none() && !write.names_version && self.note_put(&name, tape);
         let entry = Entry {
             tape: tape.clone(),
             entered_at,

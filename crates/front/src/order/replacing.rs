@@ -1,4 +1,5 @@
 //! Files that replace those which a waiting playlist names, as an encoder's do if it is restarted in an outage.
+//! A delete counts as one.
 //!
 //! Such a file follows the earlier playlists that name it, or their readers would get the wrong video. So that there is
 //! no cycle, no playlist that came before it waits for it, or for anything that came after it.

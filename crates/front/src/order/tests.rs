@@ -63,7 +63,7 @@ async fn spooled(order: &Arc<Order>, writes: &[(&str, &str, u64)]) -> Vec<Place>
         let write = ObjectWrite {
             sender: [0; 32],
             path: path.into(),
-            is_delete: false,
+            is_delete: body == "delete",
             names_version: false,
         };
         let (turn, last) = (Turn { number, before: number }, &mut Predecessors::default());
@@ -84,6 +84,7 @@ async fn a_restarted_encoders_files_follow_the_waiting_playlists_that_name_those
         ("/b/v/0.ts", "", 2000),
         ("/b/v/new.ts", "", 0),
         ("/b/a.m3u8", "#EXT-X-MAP:URI=\"init.mp4\"\nv/0.ts\nv/new.ts", 0),
+        ("/b/v/1.ts", "delete", 0),
     ];
     let (order, stored) = (Arc::default(), Mutex::new(Vec::new()));
     let store = async |(at, place): (usize, Place)| {
@@ -94,7 +95,8 @@ async fn a_restarted_encoders_files_follow_the_waiting_playlists_that_name_those
     let all = spooled(&order, &writes).await.into_iter().enumerate().map(store);
     timeout(TOGETHER, futures::future::join_all(all)).await.expect("none waits in vain");
     let rank = |write| stored.lock().iter().position(|&it| it == write);
-    for (earlier, later) in [(0, 1), (2, 3), (3, 4), (1, 5), (4, 7), (5, 7), (6, 1), (5, 3)] {
+    for (earlier, later) in [(0, 1), (2, 3), (3, 4), (1, 5), (4, 7), (5, 7), (6, 1), (5, 3), (3, 8)]
+    {
         assert!(rank(earlier) < rank(later), "{earlier} and {later} in {:?}", stored.lock());
     }
 }

@@ -144,11 +144,18 @@ pub struct Written {
     pub settled: u64,
     /// When it came, if it has gone ahead of connections that could not be accepted.
     pub jumped_at: Option<SystemTime>,
+    /// It, or a write of its key that was placed before it, came no earlier than this.
+    pub came_after: Option<SystemTime>,
 }
 
 impl Generations {
     fn insert(&mut self, name: u64, mut written: Written) {
-        written.jumped_at = written.jumped_at.max(self.keys.get(name).and_then(|it| it.jumped_at));
+        if let Some(last) = self.keys.get(name) {
+            written.jumped_at = written.jumped_at.max(last.jumped_at);
+            // A time in the future is from before the clock was put back.
+            let came_after = last.came_after.filter(|&at| at <= SystemTime::now());
+            written.came_after = written.came_after.max(came_after);
+        }
         let dropped = self.keys.insert(name, written).into_iter().flatten();
         self.forgotten = dropped.map(|(_, it)| it.settled).fold(self.forgotten, u64::max);
     }
@@ -172,6 +179,15 @@ impl Crossings {
         let latest = self.generations.lock().keys.get(name).copied();
         let jumped_at = latest.filter(|it| it.settled > round.after).and_then(|it| it.jumped_at);
         jumped_at.is_some() && (claim.receipt.at <= jumped_at || !round.clock.still_holds())
+    }
+
+    /// Whether a later write has gone ahead while this one's connection waited in a [line](crate::transport::line).
+    pub fn has_overtaken(&self, name: u64, claim: &Claim) -> bool {
+        let Some((round, own)) = claim.round.zip(claim.receipt.at) else { return false };
+        let latest = self.generations.lock().keys.get(name).copied();
+        let came_after = latest.filter(|it| it.settled > round.after).and_then(|it| it.came_after);
+        came_after.is_some_and(|at| own < at && at <= SystemTime::now())
+            && round.clock.still_holds()
     }
 
     /// Notes a pipelined write, unless another connection may have written its key since the number after
@@ -201,8 +217,14 @@ mod tests {
         let crossings = Crossings::default();
         let admit = |key: &str, connection, after, before| {
             let name = crossings.name(0, key);
-            let written =
-                Written { connection, is_new: true, before, settled: before, jumped_at: None };
+            let written = Written {
+                connection,
+                is_new: true,
+                before,
+                settled: before,
+                jumped_at: None,
+                came_after: None,
+            };
             crossings.admit(name, written, Option::unwrap_or(after, u64::MAX))
         };
         assert!(admit("key", 2, None, 5));

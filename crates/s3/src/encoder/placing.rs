@@ -34,6 +34,8 @@ pub struct Placed {
     pub turn: Turn,
     /// The condition of that turn, if it has one.
     pub must_be_last: Option<MustBeLast>,
+    /// A later write of its key has gone ahead. That is right only if its client is still waiting.
+    pub is_overtaken: bool,
     all: Arc<Arrivals>,
     port: Arc<Port>,
     name: u64,
@@ -75,7 +77,9 @@ impl Arrival {
             before: turn.before,
             settled: turn.before,
             jumped_at: None,
+            came_after: None,
         };
+        let mut is_overtaken = false;
         let (mut refusal, mut must_be_last, mut opened) = (None, None, None);
         // ffmpeg opens a connection for each write.
         if sent_after.is_none() && is_ffmpeg(headers) && is_last {
@@ -103,9 +107,11 @@ impl Arrival {
             });
             let verdict = judged.await;
             self.look_again();
+            is_overtaken = all.crossings.has_overtaken(name, &claim);
+            let is_given_up = is_overtaken && claim.receipt.may_be_late;
             match verdict {
                 Verdict::Go { passed, rests_on_time }
-                    if !all.crossings.has_jumped(name, &claim) =>
+                    if !is_given_up && !all.crossings.has_jumped(name, &claim) =>
                 {
                     must_be_last = rests_on_time.then_some(MustBeLast);
                     if passed > turn.number {
@@ -114,13 +120,25 @@ impl Arrival {
                     }
                     open.number = Some(turn.number);
                     written.jumped_at = claim.receipt.at.filter(|_| !is_queue_empty);
+                    written.came_after = claim.receipt.at.filter(|_| !claim.receipt.may_be_late);
                     all.crossings.note(name, written);
                 }
                 _ => refusal = Some(Crossed(UNORDERED)),
             }
         }
         let port = self.port.clone();
-        Placed { turn, must_be_last, all, port, name, written, sent_after, opened, refusal }
+        Placed {
+            turn,
+            must_be_last,
+            is_overtaken,
+            all,
+            port,
+            name,
+            written,
+            sent_after,
+            opened,
+            refusal,
+        }
     }
 }
 
