@@ -15,16 +15,7 @@ use crate::harness::{Cluster, Process, Request, eventually, shardwright, succeed
 const SERVERS: usize = 25;
 const SEGMENTS: usize = 20;
 /// It plays from the first segment, and at the end says which it was given and which times it has played.
-const PLAYER: &str = r#"<!doctype html><video autoplay muted></video><script src="hls.min.js"></script><script>
-  const video = document.querySelector("video"), hls = new Hls({ startPosition: 0 }), given = new Set();
-  hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => given.add(frag.sn));
-  hls.on(Hls.Events.ERROR, (_, { details, fatal }) => fatal && console.log(`player has failed: ${details}`));
-  video.ontimeupdate = () => video.currentTime > 2 && console.log("player is playing");
-  video.onended = () => console.log(`player has ended: ${given.size} segments, ` +
-    `${video.played.length} stretch from ${Math.round(video.played.start(0))} to ${Math.round(video.played.end(0))} s`);
-  hls.loadSource("video/live/index.m3u8");
-  hls.attachMedia(video);
-</script>"#;
+const PLAYER: &str = include_str!("player.html");
 
 #[tokio::test]
 async fn a_browser_plays_every_segment_that_ffmpeg_publishes_to_25_servers_whose_leader_is_killed()
@@ -75,7 +66,7 @@ async fn a_browser_plays_every_segment_that_ffmpeg_publishes_to_25_servers_whose
     chromium.arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1").env("TMPDIR", "/tmp");
     chromium.arg(format!("--user-data-dir={}", site.path("browser").display()));
     let log = site.path("browser.log");
-    chromium.args(["--remote-debugging-port=0", &format!("http://{cache}/")]);
+    chromium.args(["--remote-debugging-port=0", &format!("http://{cache}/#video/live/index.m3u8")]);
     let _browser = Process::logged(&mut chromium, &log);
     let report = async |start: &str| {
         eventually(start, async || {
