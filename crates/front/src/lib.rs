@@ -133,12 +133,12 @@ mod tests {
 
         async fn converse<S: Duplex>(
             &self,
-            stream: S,
+            whole: S,
             link: Link<'_>,
-            close: &mut CloseSignal,
+            signal: &mut CloseSignal,
         ) -> io::Result<()> {
-            let ((input, output), (never, _open)) = (split(stream), duplex(1));
-            self.0.converse(join(input.take(self.1).chain(never), output), link, close).await
+            let ((input, output), (never, _open)) = (split(whole), duplex(1));
+            self.0.converse(join(input.take(self.1).chain(never), output), link, signal).await
         }
     }
 
