@@ -56,3 +56,13 @@ At first the line could hold as many connections again as the limit, which a ser
 A model that read this change found that a full line whose clients had all left was emptied without the port's noticing, so that it never accepted again. The shorter line made that likely. `a_full_line_whose_clients_have_all_left_lets_the_port_accept_again` shows it.
 
 At twice the peak of 256 clients, `front-limit --server` gave 14% without the line, and 27% and 24% with it, and the server was not well after 20 s. The clients were starved too in those runs: their failures came in bursts of three times the offered rate. It needs an idle machine, and until then counts as [a collapse](../bugs/data-loss/overload-is-noticed-late.md).
+
+## A short queue in the kernel
+
+On quiet cores the line was not enough. At twice the peak a front served 8%, and 2% with HTTPS, and was not well 20 s later. The kernel's queue of 4,096 was full, and is served in its own order. So each connection had waited longer than its client's 2 s. Dead ones made no work, so turns were prompt, and sixteen more dead ones began after each.
+
+Now a queue in which connections have waited 250 ms, for 250 ms, is cut to 64 until the port has been prompt for a second (`transport/queue.rs`). The kernel then drops the others' SYNs, which costs nothing, and those that get in are fresh. A pause leaves it long, and so do encoders on that port.
+
+The benchmark had three faults of its own. Its sleeps gave the front between 8 and 27% of a core, so it now charges what was used. With the larger shares the crowd ran out of sockets. And 256 clients alone gave too low a peak, since they were still connecting.
+
+RUNS

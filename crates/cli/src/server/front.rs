@@ -1,6 +1,7 @@
 //! `shardwright front`: the way into a cluster for encoders, readers and SDKs.
 
 use std::io;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use shardwright_client::membership::Addresses;
 use shardwright_front::{MIN_SPOOL_BYTES, Options};
 use shardwright_loops::Loops;
 use shardwright_s3::{Https, Limits};
+use tokio::runtime::Builder;
 use tokio::sync::{oneshot, watch};
 use tracing::info;
 
@@ -92,7 +94,13 @@ pub fn run(args: Args) -> Result<()> {
         https,
     };
     let serving = serve((&listen, listen_encoders.as_deref()), options, has_panicked);
-    Loops::start(default_threads())?.block_on(serving)
+    match default_threads() {
+        // The loops would have no thread to call for, and their watchdog would only cost time.
+        NonZero::<usize>::MIN => {
+            Builder::new_current_thread().enable_all().build()?.block_on(serving)
+        }
+        threads => Loops::start(threads)?.block_on(serving),
+    }
 }
 
 /// Whatever ends a front, if that can be caught, it first stores what it holds.
