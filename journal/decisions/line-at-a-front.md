@@ -59,10 +59,26 @@ At twice the peak of 256 clients, `front-limit --server` gave 14% without the li
 
 ## A short queue in the kernel
 
-On quiet cores the line was not enough. At twice the peak a front served 8%, and 2% with HTTPS, and was not well 20 s later. The kernel's queue of 4,096 was full, and is served in its own order. So each connection had waited longer than its client's 2 s. Dead ones made no work, so turns were prompt, and sixteen more dead ones began after each.
+On quiet cores, at twice the peak, a front served 8%, and 2% with HTTPS, and was not well 20 s later. The kernel's queue of 4,096 was full, and is served in its own order. So each connection had waited about as long as its client's 2 s.
 
 Now a queue in which connections have waited 250 ms, for 250 ms, is cut to 64 until the port has been prompt for a second (`transport/queue.rs`). The kernel then drops the others' SYNs, which costs nothing, and those that get in are fresh. A pause leaves it long, and so do encoders on that port.
 
-The benchmark had three faults of its own. Its sleeps gave the front between 8 and 27% of a core, so it now charges what was used. With the larger shares the crowd ran out of sockets. And 256 clients alone gave too low a peak, since they were still connecting.
+**Much of that collapse was the benchmark's,** which we saw only afterwards. Its sleeps gave the front between 8 and 27% of a core, and with the larger shares the crowd ran out of sockets. It now charges what was used. It also takes the peak with 32 and with 256 clients, once they have connected.
 
-RUNS
+Each run below had four quiet cores, and eight ffmpegs on their own port. A cell has the percent of the peak that was served, and the seconds after which all was well. No run lost a segment.
+
+| a tenth of a core; the peak is 640 to 780, or 470 to 530 with HTTPS | the long queue | the short one |
+|---|---|---|
+| 1.2 times the peak | 100, 7 | 102, 7; 110, 5; 90, 8 |
+| twice | 92, 11 | 110, 9; 99, 10; 102, 10 |
+| twice, with HTTPS | 115, 9 | 92, 10; 110, 9; 102, 9 |
+| a pause of 4 s | 15 | 8; 9; 7 |
+
+| a twentieth; the peak is 290 to 390 | the long queue | the short one |
+|---|---|---|
+| twice | 96, 12; 93, 16 | 102, 8; 119, 8 |
+| three times | 66, 20 | 82, 14 |
+| four times | 88, 14 | 99, 11 |
+
+So up to twice the peak, three runs of three serve 90% and are well within 10 s, with nothing to spare. They cannot be well much sooner, since the flood's last requests go on trying for 8 to 10 s. The short queue mostly shortens the recovery.
+Over 100% means that the peak was taken too low, or that a busier front does more in a turn.

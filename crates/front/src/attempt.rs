@@ -130,9 +130,11 @@ async fn relay(head: Reply<()>, mut answer: Forwarded, teller: &Teller) -> Resul
         pieces.send(Some(piece)).map_err(|_| Error::Unknown("its client has left".into()))?;
     }
     _ = pieces.send(None);
-    match text.contains("Result") || !text.contains("<Error>") {
-        true => Ok(End::Answered(head.map(|()| text.into()))),
-        false => Err(Error::Unknown(text)),
+    // The result of a batch may list errors.
+    let root = text.split('<').skip(1).find(|tag| !tag.starts_with('?'));
+    match root.is_some_and(|tag| tag.starts_with("Error>")) {
+        true => Err(Error::Unknown(text)),
+        false => Ok(End::Answered(head.map(|()| text.into()))),
     }
 }
 

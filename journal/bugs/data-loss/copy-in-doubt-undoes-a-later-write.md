@@ -10,7 +10,7 @@
 
 The id goes in `x-shardwright-once`, which servers of `f2a1a64e` take on a copy. A batch's keys are in its body, so one that is in doubt holds up all its credential's later writes in that bucket. Servers can now call a batch off: they refuse all 1,000 ids that it may have.
 
-A tester found that a completion whose body lay unread, behind an earlier write, did not hold its key. Its body is now read while it waits. The same tester found that a copy's id, whose date the servers do not limit, set the date of later signed puts after the front's clock had been ahead.
+A tester found that a completion whose body lay unread, behind an earlier write, did not hold its key. Its body is now read while it waits. The same tester found that a copy's id, whose date the servers do not limit, set the date of later signed puts after the front's clock had been ahead. A later tester read that a long copy's failure counted as a success if its text had the word `Result`. Only its root counts now.
 
 **Cost.** The voters remember an id for each such write, and one for each key of a batch. One credential's changes of one key through a front no longer overlap. A server of `f2a1a64e` answers a batch's call-off with 501, and the front then frees the bucket as before. A form is not called off.
 

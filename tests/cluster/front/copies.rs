@@ -50,7 +50,7 @@ async fn a_copy_that_has_got_503_does_not_undo_a_later_put() {
     // A long one has its status before its result.
     let head =
         "HTTP/1.1 200 OK\r\nconnection: close\r\ntransfer-encoding: chunked\r\n\r\n1\r\n \r\n";
-    for end in ["", "f\r\n<Error></Error>\r\n0\r\n\r\n"] {
+    for end in ["", "15\r\n<Error>Result</Error>\r\n0\r\n\r\n"] {
         let answer = format!("{head}{end}").into();
         let answer = origin.delay_past_a_put(&copy, &source, "", answer).await;
         assert_eq!(answer.ends_with("</Error>\r\n0\r\n\r\n"), !end.is_empty(), "{answer}");
