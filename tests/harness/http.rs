@@ -54,8 +54,22 @@ impl Request {
     }
 
     /// Sends a body without declaring its length, as an encoder does.
-    pub fn chunked(mut self, body: impl Into<Bytes>) -> Request {
-        let frames = futures::stream::iter([Ok(Frame::data(body.into()))]);
+    pub fn chunked(self, body: impl Into<Bytes>) -> Request {
+        self.with_chunks(vec![body.into()])
+    }
+
+    /// The same, cut at random places.
+    pub fn in_pieces(self, body: impl Into<Bytes>) -> Request {
+        let (mut body, mut chunks) = (body.into(), Vec::new());
+        let most = super::random::within(1..10) + body.len() / 1000;
+        while !body.is_empty() {
+            chunks.push(body.split_to(super::random::within(1..=most.min(body.len()))));
+        }
+        self.with_chunks(chunks)
+    }
+
+    fn with_chunks(mut self, chunks: Vec<Bytes>) -> Request {
+        let frames = futures::stream::iter(chunks.into_iter().map(|it| Ok(Frame::data(it))));
         *self.message.body_mut() = StreamBody::new(frames).boxed();
         self
     }

@@ -16,6 +16,7 @@ pub mod front;
 mod http;
 mod known_issue;
 mod load;
+mod mangle;
 pub mod memory;
 pub mod mirror;
 pub mod monitoring;
@@ -43,6 +44,7 @@ pub use http::Request;
 #[allow(unused_imports, reason = "there may be no known issue")]
 pub use known_issue::{expect_failure, expect_failure_at_times};
 pub use load::Load;
+pub use mangle::mangle;
 pub use process::{Process, fails, run, shardwright, succeeds};
 #[cfg(target_os = "linux")]
 pub use shim::{DriveFault, RAFT_LOG, SHARES, Shim};

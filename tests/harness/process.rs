@@ -104,14 +104,19 @@ impl Process {
 
     /// Waits for it to end by itself, and also returns the most memory that it was seen to have had.
     pub async fn exit_with_peak_bytes(&mut self) -> (ExitStatus, usize) {
-        let (path, mut peak_kib) = (format!("/proc/{}/status", self.pid()), 0);
+        let mut peak_bytes = 0;
         let status = eventually("a process to end", async || {
-            let about = std::fs::read_to_string(&path)?;
-            let peak = about.split_once("VmHWM:").and_then(|it| it.1.split_whitespace().next());
-            peak_kib = peak.map_or(Ok(peak_kib), str::parse)?;
+            peak_bytes = self.peak_bytes().unwrap_or(peak_bytes);
             self.ended().context("it still runs")
         });
-        (status.await, peak_kib << 10)
+        (status.await, peak_bytes)
+    }
+
+    /// The most memory that it has had, while it runs.
+    pub fn peak_bytes(&self) -> Option<usize> {
+        let about = std::fs::read_to_string(format!("/proc/{}/status", self.pid())).ok()?;
+        let kib = about.split_once("VmHWM:")?.1.split_whitespace().next()?;
+        Some(kib.parse::<usize>().ok()? << 10)
     }
 
     /// Waits for it to end by itself.

@@ -6,6 +6,7 @@ mod dash;
 mod dates;
 mod hls;
 mod locked;
+mod mangled;
 mod outages;
 mod refusals;
 mod seeded;

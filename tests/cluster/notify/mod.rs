@@ -32,7 +32,7 @@ async fn until_delivered(cluster: &Cluster, queue: &str) {
 }
 
 /// A rule whose id is its queue's name. `keys` is like `PREFIX*SUFFIX`.
-fn rule(queue: &str, events: &str, keys: &str) -> String {
+pub fn rule(queue: &str, events: &str, keys: &str) -> String {
     let events: String = events.split(' ').map(|it| format!("<Event>s3:{it}</Event>")).collect();
     let (prefix, suffix) = keys.split_once('*').unwrap();
     let end =

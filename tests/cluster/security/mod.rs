@@ -7,6 +7,7 @@ mod forms;
 mod guesses;
 mod https;
 mod keys;
+mod mangled;
 mod reused_names;
 mod rights;
 mod rotation;
