@@ -324,14 +324,14 @@ impl Mirror {
     async fn recognise_stores(&self) -> Result<Stores> {
         let (options, stores) = (&self.options, Stores::identify(&self.options).await?);
         self.shared.leases.offer(stores.destination.config.cluster.is_some());
-        let mark = self.shared.guard.last_mark()?;
-        mark.inspect(|&it| self.state.known.lock().date_copies(it));
+        let last_mark = self.shared.guard.last_mark()?;
+        last_mark.inspect(|&it| self.state.known.lock().date_copies(it));
         let known = self.state.known.lock().clone();
         let progress = self.schedule.lock().done().clone();
         let has_same_buckets = known.target.names == options.buckets;
         let mut witness = Witness::new(stores.source_cluster(), false);
         let check = async {
-            let mark = stores.check_source(mark, &known, &progress).await?;
+            let mark = stores.check_source(last_mark, &known, &progress).await?;
             match progress.followed {
                 Some(_) => stores.check_destination(&known)?,
                 None => stores.check_beginning(options, &known, &[]).await?,
@@ -359,6 +359,17 @@ impl Mirror {
             }
             Ok(mark) => (!has_same_buckets || progress.followed.is_none(), mark),
         };
+        let mut is_same = known.source_cluster.is_none_or(|it| it == stores.source_cluster());
+        if was_in_doubt {
+            let continues = async {
+                stores.check_source(last_mark, &known, &progress).await?;
+                witness.check_source(&self.copier(&stores)?, &known).await
+            };
+            is_same &= match continues.await {
+                Err(error) if error.is::<Doubt>() => false,
+                checked => checked.map(|()| true)?,
+            };
+        }
         self.shared.guard.begin(mark).await?;
         if was_in_doubt || progress.followed.is_none() {
             witness = Witness::new(stores.source_cluster(), true);
@@ -366,12 +377,9 @@ impl Mirror {
         self.shared.witness.get_or_init(|| witness);
         if is_afresh {
             *self.schedule.lock() = Schedule::new(Progress::default());
-            let earlier_source = known.source_cluster;
             let mut known = known.afresh(&options.buckets, was_in_doubt);
-            // Another cluster's positions say nothing of these buckets.
-            if earlier_source.is_some_and(|it| it.id != stores.source_cluster().id) {
-                known.begun_at.clear();
-                known.left_out.clear();
+            if !is_same {
+                known.forget_positions();
             }
             *self.state.known.lock() = known;
         }

@@ -115,6 +115,9 @@ pub struct Known {
     /// The buckets of which the operator has been told that they wait for an earlier one's copy.
     #[serde(default)]
     pub held: BTreeSet<String>,
+    /// This run has started over on another history, so a copy's mark says nothing of its bucket.
+    #[serde(skip)]
+    pub ignores_marks: bool,
     /// The copies that the operator has taken from one bucket and given to another.
     #[serde(default)]
     pub reassigned: BTreeSet<String>,
@@ -159,6 +162,16 @@ impl Known {
         for bucket in self.buckets.keys() {
             self.begun_at.entry(bucket.clone()).or_insert(last.position);
         }
+    }
+
+    /// Takes each copy for that of the bucket which now has its name, since the source's history is another.
+    pub fn forget_positions(&mut self) {
+        (self.begun_at, self.left_out, self.ignores_marks) = (<_>::default(), <_>::default(), true);
+    }
+
+    /// Whether a copy is taken as it is, whatever its mark says.
+    pub fn is_given(&self, name: &str) -> bool {
+        self.ignores_marks || self.reassigned.contains(name)
     }
 
     /// The names of the copies that have been begun.

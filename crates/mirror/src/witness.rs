@@ -96,6 +96,14 @@ impl Witness {
         checks.buffer_unordered(BUCKETS_AT_ONCE).try_collect().await
     }
 
+    /// Fails only if the source does not continue from the copies' marks.
+    pub async fn check_source(&self, copier: &Copier, known: &Known) -> Result<()> {
+        for name in known.copies() {
+            self.verify(copier, &list(copier, name).await?, |_| false).await?;
+        }
+        Ok(())
+    }
+
     /// Gives a copy the latest confirmed mark, unless it has one that covers `position`.
     pub async fn cover(&self, copier: &Copier, name: &str, position: Position) -> Result<()> {
         let turn = self.left.lock().entry(name.into()).or_default().clone();

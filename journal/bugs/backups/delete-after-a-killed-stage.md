@@ -7,6 +7,7 @@
 **Cause.** A restore asked what a trim may hide only of its own unfinished attempts, and not of those with another mark.
 
 **Fix.** It counts the positions and the surviving values of all unfinished restores. If some are missing, it doubts the buckets of those stages, or all if it cannot name them.
+At first a stage's losses also counted against the resumed whole restore's other buckets, which a model that tested the fix found. Those go by that restore's own values again.
 
 **Cost.** What such a stage had not yet written is left out too, with status 1.
 

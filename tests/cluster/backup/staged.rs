@@ -403,6 +403,8 @@ async fn a_delete_after_a_killed_part_stays_and_casts_no_doubt_on_other_buckets(
     part.await.kill_and_deliver().await;
     new.client().delete("live", "3").await.unwrap();
     new.client().trim(u64::MAX).await.unwrap();
+    let whole = Stalled::by_source((&new, &store), "restore --keep --parallel 1", "PUT /news/1");
+    whole.await.kill_and_deliver().await;
     leaves_out(&new, &store, "restore --keep").await;
     assert!(new.client().get("live", "3").await.unwrap().is_none());
     for bucket in ["archive", "news", "tapes"] {

@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right, Versioning};
 
 use super::proxy::{disguised, withholding};
-use super::{assert_holds, command, command_through, put};
+use super::{assert_holds, command, command_through, go_back, keep_disk, put};
 use crate::harness::mirror::{caught_up, start, tags};
 use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure, fails, run, succeeds};
 
@@ -251,4 +251,20 @@ async fn starting_over_for_another_buckets_trouble_gives_no_new_bucket_the_forme
     succeeds(&mut command(&source, &copy, "--once --start-over")).await;
     assert_private(&copy, &former).await;
     assert_eq!(tags(&copy.client(), "other").await.len(), 1);
+}
+
+#[tokio::test]
+async fn after_old_disks_and_a_start_over_a_later_owner_stays_out_of_the_former_copy() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "old same", "public").await;
+    keep_disk(&mut source).await;
+    put(&source, &["same"; 20].join(" "), "public").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let former = give_access(&copy).await;
+    go_back(&mut source).await;
+    succeeds(&mut command(&source, &copy, "--once --start-over --overwrite")).await;
+    pass_on(&source).await;
+    run(&mut command(&source, &copy, "--once")).await;
+    let secret = Request::get(&format!("http://{}/{BUCKET}/secret", copy.endpoint(0)));
+    assert_ne!(secret.signed(&former).send().await.0, 200);
 }

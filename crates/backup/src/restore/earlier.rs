@@ -24,7 +24,7 @@ pub struct Finished {
     pub are_of_head: bool,
     /// Whether one of them has left something out.
     pub has_left_out: bool,
-    /// The buckets of the unfinished restores, if those are all of known parts.
+    /// The buckets of other unfinished restores, if those are all of known parts.
     begun: Option<BTreeSet<String>>,
 }
 
@@ -76,6 +76,7 @@ impl Finished {
         buckets.extend(scopes.iter().filter(was_named).flat_map(|it| it.0.clone()));
         let mut begun = Vec::from_iter(begun.iter().map(|it| it.head));
         begun.dedup();
+        begun.retain(|&it| it != scope.mark(head.point));
         let named = |&mark| scopes.iter().find(|it| it.mark(head.point) == mark);
         let begun: Option<Vec<_>> = begun.iter().map(named).collect();
         let begun = begun.map(|all| all.iter().flat_map(|it| it.0.clone()).collect());
@@ -84,8 +85,8 @@ impl Finished {
         Ok(Finished { whole: None, buckets, are_of_head, has_left_out, begun })
     }
 
-    /// Whether an unfinished restore may have written to this bucket.
-    pub fn may_have_begun(&self, bucket: &str) -> bool {
+    /// Whether an unfinished restore other than this one may have written to this bucket.
+    pub fn may_another_have_begun(&self, bucket: &str) -> bool {
         self.begun.as_ref().is_none_or(|it| it.contains(bucket))
     }
 }

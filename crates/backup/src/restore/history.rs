@@ -68,6 +68,8 @@ pub struct History {
     is_log_whole_since_begun: bool,
     /// Whether all that those have written is still there.
     has_all_unfinished: bool,
+    /// The same of this restore's earlier attempts alone.
+    has_all_attempted: bool,
     /// What it has done to buckets since then, apart from an unfinished restore of this head.
     pub created_buckets: BTreeMap<String, Changed>,
     pub deleted_buckets: BTreeMap<String, Changed>,
@@ -175,7 +177,9 @@ impl History {
         let is_untrimmed = lines::read(client, (from, snapshot.point.position), note).await?;
         [history.is_log_whole, history.is_log_whole_since_begun] =
             stretches.map(|(start, lines)| {
-                is_untrimmed || start + lines + history.unfinished_from(start) == end
+                is_untrimmed
+                    || start + lines + history.taken(|it| it >= start && history.is_unfinished(it))
+                        == end
             });
         history.has_written |= !is_untrimmed;
         if let Some(name) = shared_head.filter(|_| !history.is_log_whole)
@@ -205,26 +209,29 @@ impl History {
         Ok(history)
     }
 
-    /// How many positions the unfinished restores have taken, from this one on.
-    fn unfinished_from(&self, start: Position) -> u64 {
+    /// How many positions restores have taken, in the runs that begin at some.
+    fn taken(&self, counts: impl Fn(Position) -> bool) -> u64 {
         let runs = self.runs.iter().map(|run| &run.positions);
-        let taken = runs.filter(|it| it.start >= start && self.is_unfinished(it.start));
-        taken.map(|it| it.end - it.start).sum()
+        runs.filter(|it| counts(it.start)).map(|it| it.end - it.start).sum()
     }
 
-    /// Takes in the positions of their values that the cluster still has.
+    /// Takes in the positions of the unfinished restores' values that the cluster still has.
     pub async fn count_survivors(
         &mut self,
         mut values: Cursor<Position, ()>,
         buckets: &BTreeMap<String, BucketOrigin>,
     ) -> Result<()> {
-        let mut count =
-            buckets.values().filter(|it| self.is_unfinished(it.created_at)).count() as u64;
-        while values.next_distinct().await?.is_some() {
-            count += 1;
+        let (mut all, mut own) = (0, 0);
+        let mut count = |at| {
+            all += u64::from(self.is_unfinished(at));
+            own += u64::from(self.is_attempted(at));
+        };
+        buckets.values().for_each(|it| count(it.created_at));
+        while let Some((at, ())) = values.next_distinct().await? {
+            count(at);
         }
-        self.has_all_unfinished =
-            self.unfinished_at.is_some_and(|at| self.unfinished_from(at) == count);
+        self.has_all_unfinished = all == self.taken(|it| self.is_unfinished(it));
+        self.has_all_attempted = own == self.taken(|it| self.is_attempted(it));
         Ok(())
     }
 
@@ -236,15 +243,15 @@ impl History {
     /// Whether the log would show this act, if it had struck something of the head's.
     pub fn would_show(&self, act: &Act) -> bool {
         // Another cluster never had the head's keys, until they were restored into it.
-        match self.is_stranger_to(act.bucket()) {
-            true if self.is_log_whole_since_begun
-                || !self.finished.may_have_begun(act.bucket()) =>
-            {
-                true
-            }
-            true => self.has_all_unfinished && !matches!(act, Act::Retag(..)),
-            false => self.is_log_whole,
+        if !self.is_stranger_to(act.bucket()) {
+            return self.is_log_whole;
         }
+        let has_all = match self.finished.may_another_have_begun(act.bucket()) {
+            true => self.has_all_unfinished,
+            false if self.resumed_at.is_none() => return true,
+            false => self.has_all_attempted,
+        };
+        self.is_log_whole_since_begun || has_all && !matches!(act, Act::Retag(..))
     }
 
     /// Whether a finished restore may have put something into this bucket.

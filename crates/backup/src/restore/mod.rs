@@ -243,7 +243,8 @@ pub async fn restore(
                 .extend(index.damage.iter().map(hidden).chain(credentials.damage.clone()))?;
             if scope.0.len() > 1 && cluster.relation.is_stranger {
                 let noted = store.add(PARTS, name.number, json(&scope.0)).await;
-                noted.context("cannot note in the backup which buckets are restored together")?;
+                noted
+                    .context("cannot note these buckets in the backup, so restore one at a time")?;
             }
             // After a skip, a resumed restore may no longer know that these are only behind.
             let withheld = restore.withheld(&plan, &cluster);

@@ -31,7 +31,7 @@ impl Feed<'_> {
         let shown = self.held_names.get(bucket).copied();
         let created_at = told.context("reading the source's bucket")?.max(created_at).max(shown);
         let mut reach = owners::reach(&state.known.lock(), &schedule.lock(), bucket);
-        if reach.is_none() && !state.known.lock().reassigned.contains(name) {
+        if reach.is_none() && !state.known.lock().is_given(name) {
             // The state may have been lost.
             let marked = witness::reached(&self.copier, name, self.stores.source_cluster()).await?;
             reach = marked.filter(|&it| created_at > Some(it));
