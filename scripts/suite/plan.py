@@ -196,12 +196,13 @@ class Plan:
         job.run("cargo", "test", *options, *binaries.without_server())
 
     def _check_promises(self, job: Job) -> None:
-        place = OUT / "promises"
-        shutil.rmtree(place, ignore_errors=True)
-        place.mkdir()
-        options = [f"--binary={os.environ['SHARDWRIGHT_BINARY']}", f"--data={place}"]
-        checker = [sys.executable, "tests/blackbox", "quick", str(place / "record"), *options]
-        job.run(nextest.RUN_ONE, *checker, env=nextest.test_environment())
+        for name, shape in (("promises", []), ("takeovers", ["--nodes=9", "--faults=stall_leaders"])):
+            place = OUT / name
+            shutil.rmtree(place, ignore_errors=True)
+            place.mkdir()
+            options = [f"--binary={os.environ['SHARDWRIGHT_BINARY']}", f"--data={place}", *shape]
+            checker = [sys.executable, "tests/blackbox", "quick", str(place / "record"), *options]
+            job.run(nextest.RUN_ONE, *checker, env=nextest.test_environment())
 
     def _test_quickly(self, job: Job, build: Build, base: str) -> None:
         costly, changed = weights.read_costs(), changed_tests(build.with_harness, base)

@@ -1,9 +1,11 @@
 //! Spoilt playlists and manifests stop no other channel, in `join` or in `record`.
 
+use anyhow::ensure;
+use futures::future::join_all;
 use rustix::process::Signal;
 
-use super::{Encoder, TIMELESS, put, start, text, until_acted_on, until_has};
-use crate::harness::{BUCKET, Cluster, Following, MIB, mangle, random};
+use super::{put, start, until_has};
+use crate::harness::{BUCKET, Cluster, Following, MIB, eventually, mangle, random};
 
 const CHANNELS: usize = 300;
 
@@ -42,36 +44,33 @@ fn documents(last: u64) -> [(&'static str, String); 4] {
 #[tokio::test]
 async fn spoilt_playlists_and_manifests_stop_no_other_channel_and_take_little_memory() {
     let (cluster, record) = (&Cluster::new(1).await, Following("record"));
-    let mut followers = [
-        start(cluster, "--metrics 127.0.0.1:0"),
-        record.start(cluster, &format!("{BUCKET}/a/ --metrics 127.0.0.1:0")),
-    ];
-    let mut sound = Encoder::new(cluster, "a", TIMELESS);
-    for last in 0..2 {
-        sound.add(1).await;
-        let publish = async |channel: usize| {
-            for number in last..3 {
+    let mut followers = [start(cluster, ""), record.start(cluster, &format!("{BUCKET}/a/"))];
+    for (last, listed) in [(0, "d=\"6000\""), (1, "r=\"1\"")] {
+        let publish = async |channel: &str, spoilt_part: f64| {
+            for number in (0..3).filter(|_| last == 0 || channel.starts_with("new")) {
                 put(cluster, &format!("a/{channel}/{number}.ts"), "some bytes").await;
             }
             for (name, text) in documents(last) {
-                let text = if channel > 0 && random::chance(0.7) { mangle(&text) } else { text };
+                let text = if random::chance(spoilt_part) { mangle(&text) } else { text };
                 put(cluster, &format!("a/{channel}/{name}"), text).await;
             }
         };
         for first in (0..CHANNELS).step_by(30) {
-            futures::future::join_all((first..first + 30).map(&publish)).await;
+            join_all((first..first + 30).map(async |it| publish(&it.to_string(), 0.7).await)).await;
         }
-        until_acted_on(cluster).await;
+        // One sound channel goes on, and another begins.
+        for channel in ["sound", &format!("new-{last}")] {
+            publish(channel, 0.0).await;
+            until_has(cluster, &format!("out/{channel}/timed.mpd"), listed).await;
+            until_has(cluster, &format!("out/{channel}/master.m3u8"), "index.m3u8").await;
+            let pages = format!(".shardwright-record/a/{channel}/");
+            eventually("its record", async || {
+                ensure!(!cluster.client().list_all(BUCKET, &pages).await?.is_empty());
+                Ok(())
+            })
+            .await;
+        }
     }
-    sound.add(1).await;
-    until_acted_on(cluster).await;
-    let joined = text(&cluster.client(), "out/index.m3u8").await.unwrap();
-    assert_eq!(joined.matches("#EXTINF").count(), 3, "{joined}");
-    for (name, wanted) in [("index.m3u8", "#EXTINF"), ("timed.mpd", "r=\"1\"")] {
-        until_has(cluster, &format!("out/0/{name}"), wanted).await;
-    }
-    record.until_acted_on(cluster, "lag_seconds").await;
-    assert!(text(&cluster.client(), "out/0/master.m3u8").await.is_ok());
     for (follower, log) in followers.iter_mut().zip([super::log(cluster), record.log(cluster)]) {
         assert!(!log.contains("panicked"), "{log}");
         assert!(follower.peak_bytes().unwrap() < 512 * MIB);
