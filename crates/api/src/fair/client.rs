@@ -50,6 +50,12 @@ impl Client {
         Client([credential, principal, url, self.branch(Tier::Address)])
     }
 
+    /// The same client, with one kind of its requests counting as a principal of their own.
+    pub fn apart(mut self, kind: u64) -> Client {
+        self.0[Tier::Principal as usize] |= kind << 1;
+        self
+    }
+
     /// Whether it has shown no credential.
     pub fn is_anonymous(&self) -> bool {
         self.branch(Tier::Credential) == NONE
@@ -57,7 +63,7 @@ impl Client {
 
     /// Whether its credential is a presigned URL.
     pub fn is_presigned(&self) -> bool {
-        self.branch(Tier::Principal) != NONE
+        self.branch(Tier::Principal) & 1 != 0
     }
 
     /// The path to the client's group at a tier. It is the same for all clients in that group.

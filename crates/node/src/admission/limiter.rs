@@ -50,6 +50,8 @@ pub(crate) struct Limiter {
 
 struct State {
     target: Duration,
+    /// How long a request may queue while none is being shed.
+    patience: Duration,
     pace: Pace,
     /// The most that the link allows, whatever the pace.
     link_bytes: u64,
@@ -178,12 +180,16 @@ impl Limiter {
     }
 
     /// Keeps the limit to what the link carries in twice the target's time, even if that is below the minimum.
-    /// On a slow link the minimum is seconds of work, and what is that late is asked for again.
+    /// On a slow link the minimum is seconds of work, and what is that late is asked for again. So small a limit
+    /// takes longer than the target to pass a burst, which may therefore queue for a quarter of a request's time.
     pub(crate) fn hold_to_link(&self) {
         let Context { peers, settings, .. } = &*self.context;
         let time = 2 * settings.queue_delay() + ROUND_TRIPS * peers.least_round_trip();
         let bytes = peers.outbound.bytes_per_s().map(|rate| rate as f64 * time.as_secs_f64());
-        self.update(|state| state.link_bytes = bytes.map_or(u64::MAX, |bytes| bytes as u64 + 1));
+        self.update(|state| {
+            state.link_bytes = bytes.map_or(u64::MAX, |bytes| bytes as u64 + 1);
+            state.patience = bytes.map_or(state.target, |_| settings.request_timeout() / 4);
+        });
     }
 
     /// Lowers the limit to its minimum. Quick requests will raise it again.
@@ -323,6 +329,7 @@ impl State {
         let latest_time = Duration::ZERO;
         State {
             target,
+            patience: target,
             pace,
             link_bytes: u64::MAX,
             latest_time,
@@ -372,7 +379,7 @@ impl State {
             _ => self.other_shed_at,
         };
         let is_overloaded = shed_at.is_some_and(|at| self.is_recent(at, now));
-        if is_overloaded { self.target / 10 } else { self.target }
+        if is_overloaded { self.target / 10 } else { self.patience }
     }
 
     /// The same, but shedding counts only if late requests have lowered the limit.

@@ -76,9 +76,9 @@ impl DownloadStream {
         bytes: u64,
         rank: Rank,
     ) -> Result<Option<DownloadStream>> {
-        // An answer of one piece asks no more of the link than each download that is under way.
-        if reader.context.peers.outbound.is_paced() && bytes > Transfer::PIECE_BYTES as u64 {
-            reader.answers_for(rank).admit(client, 0).await?;
+        if reader.context.peers.outbound.is_paced() && bytes >= SMALL_BYTES {
+            let piece_bytes = bytes.min(Transfer::PIECE_BYTES as u64) as usize;
+            reader.answers_for(rank).admit(reader.by_size(client, rank), piece_bytes).await?;
         }
         if bytes > reader.context.settings.pack_bytes {
             reader.ask_at_once(&remaining.lease);
@@ -134,7 +134,7 @@ impl DownloadStream {
             link.charge(bytes);
             return stream::iter(pieces).left_stream();
         }
-        let (reader, client) = (self.reader.clone(), self.client);
+        let (reader, client) = (self.reader.clone(), self.reader.by_size(self.client, rank));
         let weight = (bytes + self.owed_bytes).min(Transfer::PIECE_BYTES as u64) as usize;
         // A long download takes turns with new reads, or it would keep them out until its end.
         let start_bytes = self.reader.context.settings.pack_bytes / PACKS_IN_SEGMENT;

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_api::Client;
 use shardwright_core::model::rows::Value;
 use shardwright_env::{Class, Rank};
 
@@ -16,6 +17,8 @@ use crate::admission::Limiter;
 
 /// The readers at the live edge have come before a value has this age.
 const OLD: Duration = Duration::from_secs(5);
+/// Reads of up to this size are all of one kind, and each further kind is four times as large.
+const SHORT_BYTES: u64 = 256 << 10;
 
 impl Reader {
     pub(super) fn age_of(&self, value: &Value) -> Duration {
@@ -25,6 +28,13 @@ impl Reader {
 
     pub(super) fn class_of(&self, value: &Value) -> Class {
         if self.age_of(value) >= OLD { Class::Old } else { Class::Live }
+    }
+
+    /// Whose permits a read takes. On a paced link each size of read has its own part of a limit. Otherwise a
+    /// credential's long downloads, which cannot be shed once they have begun, would get all its short reads shed.
+    pub(super) fn by_size(&self, client: Client, rank: Rank) -> Client {
+        let size = (4 * rank.bytes / SHORT_BYTES).checked_ilog(4).unwrap_or(0);
+        if self.context.peers.outbound.is_paced() { client.apart(size.into()) } else { client }
     }
 
     /// The limiter that admits a fetch.

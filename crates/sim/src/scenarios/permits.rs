@@ -30,6 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 enum Kind {
     Puts,
     PutsOnSlowDisks,
+    EmptyPuts,
     Reads,
     CachedReads,
     Ranges,
@@ -50,12 +51,18 @@ async fn request(cluster: &Cluster, kind: Kind, values: &[Value], number: u64) -
             get(cluster, number, value, 0..value.size).await
         }
         Kind::Ranges => read_range(cluster, values, number).await,
-        Kind::Deletes => {
+        Kind::Deletes | Kind::EmptyPuts => {
             let mut rng = cluster.world.with_rng(SimRng::fork);
-            let name = (0..1000).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
-            let key = Key { key: name, ..key(values[0]) };
+            let length = if kind == Kind::Deletes { 1000 } else { 800 };
+            let name = (0..length).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
+            let (key, condition) = (Key { key: name, ..key(values[0]) }, Condition::Always);
             let node = cluster.process(gateway(cluster, number)).expect("it runs").1;
-            node.execute(Command::Delete { key, condition: Condition::Always }).await.map(drop)
+            if kind == Kind::Deletes {
+                return node.execute(Command::Delete { key, condition }).await.map(drop);
+            }
+            let attributes = Value { seed: 0, size: 0 }.attributes();
+            let upload = node.upload(Client::default(), Some(0)).await?;
+            upload.finish(Command::Put { key, attributes, condition }).await.map(drop)
         }
     }
 }
@@ -71,6 +78,7 @@ async fn in_time(cluster: &Cluster, request: impl Future<Output = Result<()>>) -
 /// Each peak is about what the links, or else the disks, allow in a second.
 #[test_case(Kind::Puts, 56; "puts")]
 #[test_case(Kind::PutsOnSlowDisks, 40; "puts on slow disks")]
+#[test_case(Kind::EmptyPuts, 640; "empty puts")]
 #[test_case(Kind::Reads, 20; "reads")]
 #[test_case(Kind::CachedReads, 36; "cached reads")]
 #[test_case(Kind::Ranges, 60; "ranges")]

@@ -105,7 +105,9 @@ fn a_crowd_of_tiny_puts_never_stands_still(key_bytes: usize, empty_one_in: u64) 
 }
 
 /// All have one credential, as viewers behind a cache do. The downloads fill the link for over 10 s.
-fn read_beside_long_downloads(size: u64) {
+#[test_case(100_000)]
+#[test_case(200_000)]
+fn long_downloads_shut_out_no_short_read(size: u64) {
     run_on_sizes(&[(3, 2)], behind(50), move |cluster| async move {
         let (cluster, long) = (&cluster, prepare(&cluster, 1, 4_000_000).await[0]);
         let short = Value { seed: 1, size };
@@ -126,15 +128,39 @@ fn read_beside_long_downloads(size: u64) {
     });
 }
 
-#[test]
-fn long_downloads_shut_out_no_short_read() {
-    read_beside_long_downloads(100_000);
+/// An idle link carries them all in under 2 s.
+#[test_case(10, 1 << 20, 1 << 20; "whole values")]
+#[test_case(4, 4_000_000, 3 << 20; "ranges")]
+fn a_burst_of_old_values_only_waits(count: u64, size: u64, read_bytes: u64) {
+    run_on_sizes(&[(5, 2)], behind(50), move |cluster| async move {
+        let (cluster, values) = (&*cluster, prepare(&cluster, count, size).await);
+        let read = |value| timed(cluster, get(cluster, 0, value, 0..read_bytes));
+        let times = join_all(values.into_iter().map(read)).await;
+        assert_all_within(&times, Duration::from_secs(4), "the reads");
+    });
 }
 
-#[test]
-fn long_downloads_shut_out_no_read_of_a_segment() {
-    super::expect_failure("long-downloads-shut-out-reads", "the short reads", || {
-        read_beside_long_downloads(200_000);
+/// Their headers compress well, so the leader's link could carry far more of them.
+#[test_case(1; "one gateway")]
+#[test_case(15; "all gateways")]
+fn small_puts_with_long_headers_keep_the_leaders_link_busy(gateways: usize) {
+    run_on_sizes(&[(15, 1)], behind(25), move |cluster| async move {
+        prepare(&cluster, 0, 0).await;
+        let (cluster, began) = (&*cluster, cluster.world.now());
+        let put_five = async |client: u64| {
+            let node = cluster.process(client as usize % gateways).expect("it runs").1;
+            for seed in 5 * client..5 * client + 5 {
+                let value = Value { seed, size: 500 };
+                let mut upload = node.upload(Client::default(), Some(value.size)).await.unwrap();
+                upload.push(value.bytes()).await.unwrap();
+                let key = Key { key: format!("{seed:01000}"), ..key(value) };
+                let (attributes, condition) = (value.attributes(), Condition::Always);
+                upload.finish(Command::Put { key, attributes, condition }).await.unwrap();
+            }
+        };
+        join_all((0..128).map(put_five)).await;
+        let took = cluster.world.now() - began;
+        assert!(took < Duration::from_millis(1500), "they take {took:?}");
     });
 }
 
