@@ -66,7 +66,7 @@ A model attacked the first version on real servers, and found five regressions. 
 | Long downloads always went before new reads of their credential. | Only a download's first MiB does, and an answer of up to 128 KiB is not shed for the link. |
 | A listing kept 8 MB of the documents' memory while it waited for the link. | It keeps only its answer. |
 
-The simulator's `an_encoders_small_writes_do_not_wait_for_other_buckets_batch_deletes`, `a_crowd_of_tiny_puts_never_stands_still` and `long_downloads_shut_out_no_short_read` fail without their fixes. The regressions of the porch and of listings have no test.
+The simulator's `an_encoders_small_writes_do_not_wait_for_other_buckets_batch_deletes`, `a_crowd_of_tiny_puts_never_stands_still` and `long_downloads_shut_out_no_short_read` fail without their fixes. The porch has `abandoned_uploads_over_https_hold_up_no_other_connection`, and listings have `listings_that_wait_for_the_link_leave_room_for_other_documents`.
 
 ## What we tried away
 
@@ -82,10 +82,9 @@ The simulator's `an_encoders_small_writes_do_not_wait_for_other_buckets_batch_de
 
 ## What is left
 
-- **Bodies that come unasked still fill a link.** The kernel takes 128 KB of each before we have seen its head, and a client that repeats makes two or three attempts. For 64 KB that alone is more than the link carries. Only a smaller window in the kernel could hold them back.
+- Bodies that come unasked filled a link, until they were [held back by TCP](narrow-windows.md).
 - **Disks that are all too slow.** With `--mbit 0 --device 3` and fresh keys, our client had 87 and 89% stored before, and 105 and 86% after; boto3 had 84%, and then 72 and 75%. With either build the rate can halve after 10 s.
   The disks' batches have then grown to a second, so some holders count as stragglers. In one run 76 packs took further layers, and 12 needed them. Further layers should enlarge a write's turn, and do not.
-- Long downloads still get their credential's reads of over 128 KiB shed. In `long_downloads_shut_out_no_short_read`, with 200 kB instead of 100, 23 and 16 of 30 failed on two seeds.
 - A bulk body that stalls [still books a whole pack](../bugs/availability/stalled-imports-book-the-link.md) of the inbound link.
 - The leader does not admit records itself, so the gateways' first batches of deletes all come together.
 - Only a fragment of an old value is dropped once its reader has gone. Values that are read while they are written are not paced.

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use crate::faults::allow_open_files;
 use crate::harness::{
     BUCKET, Cluster, KIB, PATIENCE, RAFT_LOG, Request, SHARES, Shim, Site, Up, Value, eventually,
-    expect_failure_at_times, within,
+    expect_failure_at_times, tls, within,
 };
 
 const CALM_CLIENTS: u32 = 64;
@@ -189,8 +189,7 @@ async fn a_bare_majority_on_one_core_serves_a_crowd_steadily() {
 
 #[tokio::test]
 async fn a_bare_majority_on_one_core_serves_a_crowd_again_after_its_disks_have_stalled() {
-    let verdict = overload_with(4, 128 * KIB, EXCESS, "", true).await;
-    expect_failure_at_times("overload-is-noticed-late", "were stored", verdict);
+    overload_with(4, 128 * KIB, EXCESS, "", true).await.unwrap();
 }
 
 #[tokio::test]
@@ -276,4 +275,41 @@ async fn a_crowd_that_abandons_its_uploads_is_refused_unread_and_nobody_else_is(
         Ok(())
     };
     within(Duration::from_secs(20), all_are_served).await.unwrap();
+}
+
+/// All come from one address, as behind a balancer. The porch would keep each connection for 3 s.
+#[tokio::test]
+async fn abandoned_uploads_over_https_hold_up_no_other_connection() {
+    allow_open_files(4000);
+    let up = Up::new(1, "--https").await;
+    let (address, founder) = (&up.file.nodes[0].endpoint, &up.founding_key());
+    let request = |method, path| up.request(method, 0, path);
+    assert_eq!(request("PUT", "/pail").signed(founder).send().await.0, 200);
+    let head = request("PUT", "/pail/crowd").header("expect: 100-continue").signed(founder);
+    let (head, trust) = (head.head(KIB), tls::trusting(up.file.ca.as_deref().unwrap()));
+    let abandoned = &tokio::sync::watch::Sender::new(0);
+    let crowd = join_all((0..300).map(async |number| {
+        sleep(Duration::from_millis(3 * number)).await;
+        loop {
+            let stream = TcpStream::connect(address).await.unwrap();
+            let mut stream = tls::handshake(stream, trust.clone(), "127.0.0.1").await.unwrap();
+            stream.write_all(head.as_bytes()).await.unwrap();
+            stream.read_u8().await.unwrap();
+            drop(stream);
+            abandoned.send_modify(|count| *count += 1);
+            sleep(Duration::from_secs(1)).await;
+        }
+    }));
+    let probe = async |number| {
+        abandoned.subscribe().wait_for(|&count| count > 600 + 20 * number).await.unwrap();
+        let began = Instant::now();
+        assert_eq!(request("GET", "/shardwright/health").send().await.0, 200);
+        began.elapsed()
+    };
+    let times = tokio::select! {
+        _ = crowd => unreachable!("the crowd never ends"),
+        times = join_all((0..20).map(probe)) => times,
+    };
+    let held = times.iter().filter(|it| it.as_millis() > 2500).count();
+    assert!(held < 3, "the probes take {times:.1?}");
 }

@@ -436,6 +436,11 @@ impl Service for Node {
         if way == Way::In { &peers.inbound } else { &peers.outbound }.charge(bytes);
     }
 
+    fn holds_bodies_back(&self) -> bool {
+        self.context.peers.inbound.is_paced()
+            && self.serving.get().is_some_and(|it| it.gateway.admission().holds_bodies_back())
+    }
+
     fn station(&self) -> Station {
         Station {
             id: self.context.identity.me.0,

@@ -12,13 +12,7 @@ const TOTAL_RTO_TIME_MS: usize = 61;
 
 /// Has the kernel note when it receives bytes for this socket, and for those that it accepts.
 pub fn note_receipts(socket: BorrowedFd) -> io::Result<()> {
-    let on: libc::c_int = 1;
-    let (value, bytes) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
-    // SAFETY: `value` points to `bytes` bytes, which the call only reads.
-    let result = unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_TIMESTAMP, value, bytes)
-    };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    crate::window::set_option(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_TIMESTAMP, 1)
 }
 
 /// When the next byte was received, if there is one. The kernel joins a packet to the one before, if that

@@ -18,8 +18,9 @@
   and presigned URLs, since one's holder must not get the others refused.
   In one run each over plain HTTP, such a crowd with tokens, and one with presigned URLs, had no write acknowledged from the fifth second on. They have no test yet.
 - One value in flight at each gateway may already take longer than clients wait, as with 25 servers on one core. That has no test.
-- [Repeated bodies may fill the links](../../decisions/swamped-links.md#the-problem), since the kernel takes 128 KB of each unasked. `benchmarks/overload --kinds put-64k --clients insistent` [shows it](../../decisions/permits.md#what-is-left), and `clients_that_repeat_small_bodies_unasked_have_most_of_the_peak_stored` is expected to fail.
-  It is [mended for clients that ask first](../../decisions/repeat-budget.md), which are ours and boto3. It remains for those that send their bodies unasked and repeat them.
+- Where all disks are too slow, the rate can halve after 10 to 15 s. [The runs](../../runs/overload-at-twice-the-peak.md) have the cause.
+
+Repeated bodies used to fill the links, and are now [held back by TCP](../../decisions/narrow-windows.md).
 
 ## Small values
 
@@ -43,6 +44,4 @@ What is left to try is a short queue in the kernel, so that it drops the crowd's
 
 ## After a stall of the disks
 
-`a_bare_majority_on_one_core_serves_a_crowd_again_after_its_disks_have_stalled` failed in one of three runs of the suite, and in 4 of 8 runs beside a build. The crowd is served again after the stall, but in a later period it gets as little as 2% of the calm rate, where 15% is demanded.
-That is mostly the last period, so it may be the longer run that shows it, and not the stall. The cause is not known. The test is now expected to fail at times, with its limits unchanged.
-With eight copies at once on one disk, the test without a stall fails too: in 2 of 7 runs, and in 4 of 7 with `61d2712a`. So the permits have not ended [that](../tests/crowds-shared-a-disk.md).
+The crowd of a bare majority got as little as 2% of the calm rate in later periods. The stall was not the cause: [the line served clients that had left](line-serves-the-dead.md).

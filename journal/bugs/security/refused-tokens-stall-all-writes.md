@@ -6,8 +6,8 @@
 
 **Cause.** Each request has every voter scan the bucket's tokens, and nothing limited how many were under way. Since expired tokens stopped counting against the limit, it also read all 1,000 records.
 
-**Fix.** It reads those only if some token of the cluster has expired, and each request forgets 16 of those. Requests that issue or revoke take turns with listings, so a server has at most 128 under way.
+**Fix.** It reads those only if some token of the cluster has expired, and each request forgets 16 of those. Requests that issue or revoke take turns with listings, so a server has at most 131 under way.
 
-**Cost.** One server issues no more than 128 tokens in each round of the voters.
+**Cost.** One server issues no more than 131 tokens in each round of the voters.
 
-**Test.** `a_refused_token_costs_no_more_for_the_rule_on_expired_ones`. The limit of 128 has no test of its own.
+**Test.** `a_refused_token_costs_no_more_for_the_rule_on_expired_ones`. `only_so_many_requests_for_tokens_are_under_way` has the limit.

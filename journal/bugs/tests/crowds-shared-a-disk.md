@@ -18,6 +18,6 @@ Beside other load it had also failed in 3 runs of 5 with `f2a1a64e`.
 A model that had not written this checked it. It accepted the change, but found the cause unproven: clusters that stall together also fit a host that takes their processors.
 
 **What remains.** The suite no longer shows a crowd on a disk that stalls, and the servers may be slow to recover from that. One earlier run stored 126, 251, 80 and 0 while they had nearly all of their core, which a wait for the disk does not explain.
-In one that stored 0, 0, 0 and 4, they hashed as much as in a run that passed. So they may go on with writes whose clients have left.
+In one that stored 0, 0, 0 and 4, they hashed as much as in a run that passed. So they may go on with writes whose clients have left. [They did](../data-loss/line-serves-the-dead.md), and that also explains the stalls that clusters had together.
 The simulator has since shown [just that collapse](../availability/standing-queue-passes-for-a-slow-disk.md), which is fixed. That it is this test's cause is likely but not proven: with their syncs stalled for 2 s, the old servers still stored 28 to 38% in two runs.
 Another, of six at once, failed a check other than the rate, and we did not keep its output. [Overload can still end in collapse](../data-loss/overload-is-noticed-late.md).

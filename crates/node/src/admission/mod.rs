@@ -41,7 +41,7 @@ pub(crate) use self::buffer::{Buffer, WRITE_OVERHEAD_BYTES};
 pub(crate) use self::limiter::{Limiter, Permit, Reach};
 pub(crate) use self::records::RecordAdmission;
 use self::stretch::Stretch;
-use self::turnstile::Turnstile;
+use self::turnstile::{OVERLOAD_MEMORY, Turnstile};
 
 /// While more than this much of the memory for writes is in use, slow uploads give theirs back.
 const SCARCE_PERCENT: u64 = 50;
@@ -80,6 +80,8 @@ pub(crate) struct WriteAdmission {
     turnstile: Arc<Turnstile>,
     small_turnstile: Arc<Turnstile>,
     stretch: Mutex<Stretch>,
+    /// When a value that comes unasked last had to wait for a paced link.
+    unasked_waited_at: Mutex<Option<Moment>>,
 }
 
 /// The writes of one class.
@@ -119,6 +121,7 @@ impl WriteAdmission {
                 FIRST_SMALL_WINDOW_BYTES,
             ),
             stretch: Mutex::new(Stretch::new(Moment::ZERO, Default::default())),
+            unasked_waited_at: Mutex::new(None),
         })
     }
 
@@ -129,6 +132,10 @@ impl WriteAdmission {
         }
         let fills_link = self.turnstile.link_window().is_some_and(|it| self.memory_bytes() > it);
         fills_link.then(|| (&self.small_turnstile, limiter::weight(bytes as usize)))
+    }
+
+    pub(crate) fn holds_bodies_back(&self) -> bool {
+        self.unasked_waited_at.lock().is_some_and(|at| self.context.env.since(at) < OVERLOAD_MEMORY)
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {

@@ -41,7 +41,7 @@ const ASKING_PERIODS: u32 = 2;
 /// A late line of more values than this is an overload. One SDK has 10 in flight by default.
 const MANY_WAITERS: usize = 16;
 /// Early refusals keep the line short, so an overload is remembered for this long after each.
-const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
+pub(super) const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
 
 /// The path to a principal in the tree of clients.
 type Principal = Vec<u64>;
@@ -150,7 +150,7 @@ impl Turnstile {
     /// But in an overload none waits out its second, whether or not the line moves. The bodies would then
     /// come unasked, and stop the line for good.
     pub(super) async fn early_refusal(&self, asking: Asking) {
-        if asking == Asking::Never {
+        if matches!(asking, Asking::Never | Asking::HeldBack) {
             return std::future::pending().await;
         }
         let (period, mut moving) = (self.state.lock().late_after, 0);

@@ -195,6 +195,7 @@ impl RawBody {
         }
         self.awaits_continue = false;
         self.connection.backlog.note_body_wanted();
+        self.connection.window.open();
         // An upload that has a place could keep it by a byte now and then, too.
         let is_patient = self.is_early && self.place.is_some();
         let piece = poll_fn(|cx| {

@@ -4,6 +4,9 @@
 //! crowd out the bodies that could be stored, and a brief overload never ends. The server controls
 //! only the time between two attempts. So refusals are prompt while the stored bytes pay for them,
 //! and are otherwise held. See journal/decisions/overload.md.
+//!
+//! Reads have a brake of their own. Their refusals are small, but a few hundred clients that repeat at once get
+//! so many that those fill a slow link.
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
@@ -26,6 +29,8 @@ const REPEAT_COST: i64 = 32;
 const MAX_CREDIT_BYTES: i64 = 128 << 20;
 /// The credit is full again after this long without a refusal.
 const CALM: Duration = Duration::from_secs(2);
+/// Each read counts as this much, so 512 refusals are saved up.
+const READ_BYTES: i64 = 256 << 10;
 const REMEMBERED_PATHS: usize = 4096;
 
 #[derive(Default)]
@@ -48,18 +53,25 @@ pub struct Unread {
     pub was_sent: bool,
 }
 
-/// A request that has a body.
+/// A request that has a body, or a read.
 #[derive(Clone, Copy)]
 pub struct Attempt {
-    path_hash: u64,
+    /// A read has none, since many clients read one path.
+    path_hash: Option<u64>,
     bytes: i64,
     began: Instant,
+}
+
+impl Attempt {
+    pub fn read() -> Attempt {
+        Attempt { path_hash: None, bytes: READ_BYTES, began: Instant::now() }
+    }
 }
 
 impl Brake {
     pub fn begin(&self, path: &Uri, body_bytes: u64) -> Option<Attempt> {
         (body_bytes > 0).then(|| Attempt {
-            path_hash: self.hasher.hash_one(path),
+            path_hash: Some(self.hasher.hash_one(path)),
             bytes: body_bytes.min(MAX_CREDIT_BYTES as u64) as i64,
             began: Instant::now(),
         })
@@ -93,8 +105,9 @@ impl Brake {
             refused: vec![0; REMEMBERED_PATHS].into(),
         });
         account.refused_at = now;
-        let slot = &mut account.refused[attempt.path_hash as usize % REMEMBERED_PATHS];
-        let is_repeat = std::mem::replace(slot, attempt.path_hash) == attempt.path_hash;
+        let is_repeat = attempt.path_hash.is_some_and(|hash| {
+            std::mem::replace(&mut account.refused[hash as usize % REMEMBERED_PATHS], hash) == hash
+        });
         account.add(-attempt.bytes * if is_repeat { REPEAT_COST } else { 1 });
         account.credit_bytes >= 0
     }
@@ -128,7 +141,7 @@ mod tests {
         now: Instant,
         paths: fn(u64) -> P,
     ) -> usize {
-        let attempt = |path_hash| Attempt { path_hash, bytes: 1 << 20, began: now };
+        let attempt = |hash| Attempt { path_hash: Some(hash), bytes: 1 << 20, began: now };
         let round = |turn| {
             let is_held = |&path: &u64| !brake.pay_for_refusal(attempt(path), now);
             let held = paths(turn).into_iter().filter(is_held).count();
@@ -153,6 +166,20 @@ mod tests {
     }
 
     #[test]
+    fn reads_are_held_only_if_most_of_their_attempts_are_refused() {
+        let held = |refusals| {
+            let (brake, now) = (Brake::default(), Instant::now());
+            let round = |_| {
+                brake.stored(Attempt::read());
+                (0..refusals).filter(|_| !brake.pay_for_refusal(Attempt::read(), now)).count()
+            };
+            (0..1000).map(round).sum::<usize>()
+        };
+        assert_eq!(held(2), 0);
+        assert!(held(20) > 19_000);
+    }
+
+    #[test]
     fn only_a_slow_down_whose_body_was_read_is_held() {
         let is_held = |error: Error, closes: bool| {
             let head = hyper::Request::new(()).into_parts().0;
@@ -161,7 +188,7 @@ mod tests {
                 reply.headers_mut().insert(CONNECTION, "close".parse().unwrap());
             }
             let brake = Brake::default();
-            let attempt = Attempt { path_hash: 1, bytes: 1 << 30, began: Instant::now() };
+            let attempt = Attempt { path_hash: Some(1), bytes: 1 << 30, began: Instant::now() };
             brake.end(attempt, &reply) == Some(attempt.began + HOLD)
         };
         assert!(is_held(Error::Overloaded, false));

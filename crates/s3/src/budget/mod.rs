@@ -13,6 +13,7 @@ pub mod porch;
 pub mod slow_uploads;
 mod stalls;
 mod unauthorised;
+pub mod windows;
 
 use std::sync::Arc;
 
@@ -45,6 +46,7 @@ pub struct Budgets {
     pub unauthorised: Unauthorised,
     pub long_heads: LongHeads,
     pub brake: Brake,
+    pub read_brake: Brake,
     pub porch: Porch,
 }
 
@@ -60,6 +62,7 @@ impl Budgets {
             unauthorised: Unauthorised::default(),
             long_heads: LongHeads::default(),
             brake: Brake::default(),
+            read_brake: Brake::default(),
             porch: Porch::default(),
         }
     }

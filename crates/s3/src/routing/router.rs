@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{
     BoxFuture, {self},
 };
-use hyper::header::{AUTHORIZATION, CONNECTION, DATE, HeaderValue, X_CONTENT_TYPE_OPTIONS};
+use hyper::header::{AUTHORIZATION, CONNECTION, DATE, EXPECT, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
 use s3s::{S3Error, S3Result, s3_error};
@@ -69,7 +69,7 @@ use crate::write::recheck::Target;
 use crate::write::{id, settling};
 
 pub struct Router {
-    service: Arc<dyn Service>,
+    pub service: Arc<dyn Service>,
     domains: Vec<String>,
     is_https: bool,
     region: Option<HeaderValue>,
@@ -297,13 +297,21 @@ impl Router {
             charge.answered(&mut reply);
         }
         entry.answered(&mut reply, raw_body.sent_bytes());
-        let is_unread = raw_body.coming_bytes().is_some_and(|bytes| {
-            is_slow_down(&reply) && self.service.await_link(Way::In, bytes).now_or_never().is_none()
-        });
+        // An encoder may have sent its next write already, and repeats nothing, so it keeps its connection.
+        let is_held_back = raw_body.sent_bytes() > 0
+            && !head.headers.contains_key(EXPECT)
+            && self.service.holds_bodies_back()
+            && token::presented(&head.headers).is_none();
+        let has_no_link = |bytes| self.service.await_link(Way::In, bytes).now_or_never().is_none();
+        let is_unread = is_slow_down(&reply)
+            && (is_held_back && raw_body.is_arriving()
+                || raw_body.coming_bytes().is_some_and(has_no_link));
         if is_unread {
             reply.extensions_mut().insert(Unread { was_sent: raw_body.sent_bytes() > 0 });
         }
-        if is_unread || !raw_body.drain().await || self.is_closing.load(Ordering::Relaxed) {
+        // The window that has opened for this body would let the next one in.
+        let is_last = is_unread || !raw_body.drain().await || is_held_back;
+        if is_last || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         reply

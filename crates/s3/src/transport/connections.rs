@@ -32,6 +32,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::eviction::{Candidate, eviction_order};
 use super::panics::confine;
+use crate::budget::windows::Window;
 use crate::encoder::backlog::Backlog;
 use crate::encoder::named::Arriving;
 use crate::encoder::overtaking::Runner;
@@ -61,6 +62,7 @@ pub struct Connection {
     /// The other end of the socket, which may be a proxy.
     pub peer: IpAddr,
     pub backlog: Backlog,
+    pub window: Window,
     /// Its latest request, while that is an encoder's write.
     pub runner: Mutex<std::sync::Weak<Runner>>,
     /// What its latest request may have to wait for, if that is a playlist whose body is unread.
@@ -184,6 +186,7 @@ impl Connections {
         let connection = Arc::new(Connection {
             peer,
             backlog: Backlog::default(),
+            window: Window::default(),
             runner: Mutex::default(),
             arriving: Mutex::default(),
             proxied: Mutex::new(None),

@@ -27,7 +27,8 @@ use super::line::Steward;
 use super::server::ROUND_TRIP;
 use super::socket::Latest;
 use super::wire::{Incoming, Wire};
-use crate::budget::brake::Unread;
+use crate::budget::Budgets;
+use crate::budget::brake::{Attempt, Unread};
 use crate::budget::porch::{APPEND_PATH, Verdict};
 use crate::encoder;
 use crate::encoder::agent::RefusedEncoder;
@@ -43,6 +44,14 @@ const REQUESTS_IN_TURN: usize = 16;
 impl Steward for Router {
     fn note_dropped_write(&self, _: &str) {
         self.refuse_unread("/");
+    }
+
+    fn refusal(&self, path: &str) -> Option<Vec<u8>> {
+        Some(self.refuse_unread(if path == APPEND_PATH { APPEND_PATH } else { "/" }))
+    }
+
+    fn holds_bodies_back(&self) -> bool {
+        self.service.holds_bodies_back()
     }
 }
 
@@ -241,8 +250,11 @@ impl<'a> Conversation<'a, '_> {
     async fn answer(&self, request: Request<Incoming>) -> io::Result<Reply> {
         let (router, Link { connection, latest, .. }) = (self.router, self.link);
         *latest.lock() = Latest::Ordinary;
-        let brake = &router.budgets.brake;
-        let attempt = brake.begin(request.uri(), request.body().left_bytes().unwrap_or(0));
+        let Budgets { brake, read_brake, .. } = &*router.budgets;
+        let (brake, attempt) = match *request.method() {
+            Method::GET => (read_brake, Some(Attempt::read())),
+            _ => (brake, brake.begin(request.uri(), request.body().left_bytes().unwrap_or(0))),
+        };
         let answered = self.unless_hung_up(Box::pin(router.answer(connection, request))).await?;
         let waiting = match answered {
             Answered::Now(reply) => match attempt.and_then(|attempt| brake.end(attempt, &reply)) {

@@ -9,8 +9,13 @@
 //! only a few are accepted for each turn. But that would turn encoders away too. So while there are any, all
 //! connections are accepted at once, and theirs do not wait here. A large enough crowd still keeps them out, so
 //! they are safe only on a port of their own, which has no line.
+//!
+//! A client that gives up on a large write cannot be seen to, since its close waits behind its body. So a signed write
+//! is refused once its path has been sent again, or it has long been passed over. Otherwise the line would fill with
+//! the dead, and their bodies would take all the memory that the kernel has for sockets.
 
 use std::collections::VecDeque;
+use std::io::Write;
 use std::net::{IpAddr, TcpStream};
 use std::os::fd::AsFd;
 use std::time::Duration;
@@ -36,6 +41,8 @@ pub(super) const BEHIND: Duration = Duration::from_millis(250);
 const OLDEST_EVERY: u32 = 4;
 /// A signed write whose client has hung up is still carried out within this time.
 pub const GRACE: Duration = Duration::from_secs(1);
+/// It is refused after so many sweeps. Those are that far apart, and a process that stands still makes none.
+const MOST_SWEEPS: u32 = 3;
 const PEEKED_BYTES: usize = 2048;
 const TLS_HANDSHAKE: u8 = 22;
 
@@ -59,12 +66,23 @@ struct Waiting {
     visitor: Visitor,
     start: Start,
     since: Instant,
+    sweeps: u32,
 }
 
 /// Whoever has a line.
 pub trait Steward: Sync {
     /// Notes that a signed write to this path has been closed unread.
     fn note_dropped_write(&self, path: &str);
+
+    /// The whole answer with which such a write is refused, if any is to be.
+    fn refusal(&self, _path: &str) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Whether new connections are to begin with [narrow windows](crate::budget::windows).
+    fn holds_bodies_back(&self) -> bool {
+        false
+    }
 }
 
 pub struct Line<'a> {
@@ -135,7 +153,7 @@ impl<'a> Line<'a> {
             peeked = visitor.stream.peek(&mut bytes);
         }
         let Some(start) = Start::of(&bytes[..peeked.unwrap_or(0)]) else { return Some(visitor) };
-        self.waiting.push_back(Waiting { visitor, start, since: Instant::now() - age });
+        self.waiting.push_back(Waiting { visitor, start, since: Instant::now() - age, sweeps: 0 });
         self.intake -= u32::from(!self.port.has_encoders());
         if self.waiting.len() >= self.capacity
             && self.is_strained
@@ -191,21 +209,31 @@ impl<'a> Line<'a> {
         if self.waiting.front()?.since.elapsed() < BEHIND || self.begun == 0 {
             return self.waiting.pop_front();
         }
+        // All that came during a pause are old too, but their line is soon gone.
+        let stands = self.waiting.front()?.sweeps > 1;
         // No write passes an earlier one of its key.
-        let at = match &self.waiting.back()?.start {
-            write @ Start::SignedWrite(_) => {
-                self.waiting.iter().position(|it| it.start == *write)?
+        loop {
+            let at = match &self.waiting.back()?.start {
+                write @ Start::SignedWrite(_) => {
+                    self.waiting.iter().position(|it| it.start == *write)?
+                }
+                _ => self.waiting.len() - 1,
+            };
+            let first = self.waiting.remove(at)?;
+            let is_repeated = at < self.waiting.len() && first.since.elapsed() > GRACE;
+            if !stands || !is_repeated || !first.refuse(self.steward) {
+                return Some(first);
             }
-            _ => self.waiting.len() - 1,
-        };
-        self.waiting.remove(at)
+        }
     }
 
     fn sweep(&mut self) {
-        for waiting in std::mem::take(&mut self.waiting) {
-            match waiting.is_abandoned() {
-                true => waiting.close(self.steward),
-                false => self.waiting.push_back(waiting),
+        for mut waiting in std::mem::take(&mut self.waiting) {
+            waiting.sweeps += 1;
+            if waiting.is_abandoned() {
+                waiting.close(self.steward);
+            } else if waiting.sweeps <= MOST_SWEEPS || !waiting.refuse(self.steward) {
+                self.waiting.push_back(waiting);
             }
         }
         self.swept_at = Instant::now();
@@ -215,6 +243,13 @@ impl<'a> Line<'a> {
 impl Waiting {
     fn is_abandoned(&self) -> bool {
         self.since.elapsed() > GRACE && has_hung_up(self.visitor.stream.as_fd())
+    }
+
+    /// Says whether it has been refused, and so is to be dropped.
+    fn refuse(&self, steward: Option<&dyn Steward>) -> bool {
+        let Start::SignedWrite(path) = &self.start else { return false };
+        let answer = steward.and_then(|it| it.refusal(path));
+        answer.inspect(|answer| _ = (&self.visitor.stream).write(answer)).is_some()
     }
 
     fn close(self, steward: Option<&dyn Steward>) {
@@ -244,7 +279,7 @@ impl Start {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::Read;
     use std::net::TcpListener;
 
     use parking_lot::Mutex;
@@ -254,6 +289,47 @@ mod tests {
     impl Steward for Mutex<Vec<String>> {
         fn note_dropped_write(&self, path: &str) {
             self.lock().push(path.into());
+        }
+    }
+
+    struct Refuser;
+
+    impl Steward for Refuser {
+        fn note_dropped_write(&self, _: &str) {}
+
+        fn refusal(&self, path: &str) -> Option<Vec<u8>> {
+            Some(path.into())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_is_refused_once_it_has_been_repeated_or_long_passed_over() {
+        let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), Port::default());
+        let mut line = Line::new(100, &port, Some(&Refuser));
+        line.credit = 0;
+        let mut clients = Vec::new();
+        for path in ["/b/passed", "/b/repeated", "/b/repeated"] {
+            tokio::time::advance(2 * GRACE).await;
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(signed(path).as_bytes()).unwrap();
+            clients.push(client);
+            let (stream, peer) = listener.accept().unwrap();
+            line.enter(Visitor { stream, peer: peer.ip(), round: Round::default() }).await;
+        }
+        (0..2).for_each(|_| line.sweep());
+        assert!(line.next().await.is_none());
+        let next = line.next().await.unwrap().stream.peer_addr().unwrap();
+        assert_eq!(next, clients[2].local_addr().unwrap());
+        // The process has stood still.
+        tokio::time::advance(60 * GRACE).await;
+        line.sweep();
+        assert_eq!(line.waiting.len(), 1);
+        line.sweep();
+        assert!(line.waiting.is_empty());
+        for (client, refusal) in clients.iter_mut().zip(["/b/passed", "/b/repeated"]) {
+            let mut answer = vec![0; refusal.len()];
+            client.read_exact(&mut answer).unwrap();
+            assert_eq!(answer, refusal.as_bytes());
         }
     }
 

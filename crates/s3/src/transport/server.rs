@@ -25,6 +25,7 @@ use super::proxies::{
 };
 use super::socket::{Latest, Lent, Socket, hang_up};
 use crate::budget::pool::UNCOUNTED_BYTES;
+use crate::budget::windows::Windows;
 use crate::encoder::door::{Door, Listener, Port};
 use crate::encoder::merge::Receipt;
 use crate::encoder::newcomers::{Newcomer, Newcomers};
@@ -60,7 +61,10 @@ pub async fn accept(
     let mut line = Line::new(limits.connections, &port, host.steward());
     // Some must be able to wait even at the limit, since only a new connection displaces an idle one.
     let spare_places = limits.connections.div_ceil(32);
+    let mut windows = Windows::default();
     let mut open = |connections: &mut Connections, Visitor { stream, peer, round }| {
+        windows.set_narrow(&listener, host.steward().is_some_and(|it| it.holds_bodies_back()));
+        let narrow = windows.of(&stream);
         let stream = match TcpStream::from_std(stream) {
             Ok(stream) => stream,
             Err(error) => return tracing::warn!(%error, "cannot accept an HTTP connection"),
@@ -69,6 +73,7 @@ pub async fn accept(
         let (host, https, counted) = (host.clone(), https.clone(), host.count_connection());
         let newcomer = newcomers.admit(stream, host.arrivals(), &port, round);
         connections.open(peer, |connection, close_signal| {
+            connection.window.set(narrow);
             watched.inspect(|&socket| connection.spare_while_unread(socket));
             newcomer.arrival.clone().run(async move {
                 serve_connection(&newcomer, &connection, host, https, limits, close_signal).await;

@@ -1,6 +1,7 @@
 //! The front end, over real sockets and a service in memory.
 
 mod access;
+mod admission;
 mod buckets;
 mod caches;
 mod client;

@@ -29,6 +29,9 @@ pub struct State {
     /// A write that is ordered just before the next upload's.
     pub overtaking: Option<(Command, Bytes)>,
     pub uploads_begun: usize,
+    /// How many requests have found the service busy.
+    pub held: usize,
+    pub holds_bodies_back: bool,
     pub log_reads: usize,
     pub keyring_reads: usize,
     pub keyring: Arc<Keyring>,
@@ -45,11 +48,19 @@ pub struct Memory {
     pub holds_downloads: watch::Sender<bool>,
     /// While this is set, reads wait before they look their keys up.
     pub holds_lookups: watch::Sender<bool>,
+    /// While this is set, uploads, new tokens and whatever needs the link wait.
+    pub is_busy: watch::Sender<bool>,
     position: watch::Sender<Position>,
     meter: Arc<shardwright_api::Meter>,
 }
 
 impl Memory {
+    async fn await_leisure(&self) {
+        let mut is_busy = self.is_busy.subscribe();
+        self.state.lock().held += usize::from(*is_busy.borrow());
+        is_busy.wait_for(|is_busy| !is_busy).await.unwrap();
+    }
+
     /// Wakes the waiting reads, as any write does.
     pub fn wake_readers(&self) {
         self.position.send_modify(|_| {});
@@ -226,6 +237,7 @@ impl Service for Memory {
         _size: Option<u64>,
         _: Option<WriteClass>,
     ) -> Result<Box<dyn Upload>> {
+        self.await_leisure().await;
         self.with(|state| {
             state.uploads_begun += 1;
             Ok(Box::new(Pending(self.clone(), Vec::new())) as _)
@@ -426,6 +438,7 @@ impl Service for Memory {
         token: TokenRecord,
         signing_key: Secret,
     ) -> Result<TokenSerial> {
+        self.await_leisure().await;
         self.with(|state| {
             state.keyring.check(&author)?;
             Arc::make_mut(&mut state.keyring).token_key.get_or_insert(signing_key);
@@ -454,6 +467,14 @@ impl Service for Memory {
 
     fn bucket_created_ms(&self, name: &str) -> Option<u64> {
         self.bucket_created_at(name).map(|_| NOW_MS)
+    }
+
+    async fn await_link(&self, _: Way, _: u64) {
+        self.await_leisure().await;
+    }
+
+    fn holds_bodies_back(&self) -> bool {
+        self.state.lock().holds_bodies_back
     }
 
     async fn health(&self) -> Result<()> {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::future::{Either, join, join_all, select};
 use shardwright_api::{Asking, Client, Command, Condition, Result, Service, WriteClass};
 
-use super::admission::put;
 use super::floods::{behind, beside_an_encoder, gateway, key, offer, prepare};
 use super::lasting::run_on_sizes;
 use crate::cluster::Cluster;
@@ -100,36 +99,47 @@ fn an_import_that_begins_on_a_quiet_set_only_waits() {
     });
 }
 
-/// The kernel takes all of so small a body, whatever the server wants. Each client gives an attempt 3 s, and makes three.
+/// The kernel takes all of so small a body, unless the server holds bodies back when its connection begins. Each
+/// client gives an attempt 3 s, and makes three.
 #[test]
 fn clients_that_repeat_small_bodies_unasked_have_most_of_the_peak_stored() {
     const SMALL_BYTES: u64 = 64 << 10;
     const SMALL_PEAK: u64 = PEAK * VALUE_BYTES / SMALL_BYTES;
-    super::expect_failure("overload-is-noticed-late", "are stored in the last", || {
-        run_on_sizes(&[(5, 1)], behind(LINK_MBIT), |cluster| async move {
-            prepare(&cluster, 0, 0).await;
-            let (cluster, began) = (&*cluster, cluster.world.now());
-            let attempt = |seed| async move {
-                let through = gateway(cluster, seed);
-                for _ in 0..SMALL_BYTES / WINDOW_BYTES as u64 {
+    run_on_sizes(&[(5, 2)], behind(LINK_MBIT), |cluster| async move {
+        prepare(&cluster, 0, 0).await;
+        let (cluster, began) = (&*cluster, cluster.world.now());
+        let attempt = |seed| async move {
+            let (through, value) = (gateway(cluster, seed), Value { seed, size: SMALL_BYTES });
+            let node = cluster.process(through).expect("it runs").1;
+            let carry = async |windows| {
+                for _ in 0..windows {
                     cluster.sleep(cluster.network.carry_to(through, WINDOW_BYTES)).await;
                 }
-                put(cluster, through, Value { seed, size: SMALL_BYTES }, false).await
             };
-            let insist = |seed| async move {
-                for _ in 0..3 {
-                    let patience = Box::pin(cluster.sleep(Duration::from_secs(3)));
-                    if let Either::Left((Ok(_), _)) =
-                        select(Box::pin(attempt(seed)), patience).await
-                    {
-                        return Some((cluster.world.now() - began).as_secs());
-                    }
+            let windows = SMALL_BYTES / WINDOW_BYTES as u64;
+            let (asking, unasked) = match node.holds_bodies_back() {
+                true => (Asking::HeldBack, 1),
+                false => (Asking::Never, windows),
+            };
+            carry(1).await;
+            let mut upload = node.upload(Client::default(), Some(value.size)).await?;
+            join(upload.wait_unread(asking), carry(unasked - 1)).await.0?;
+            carry(windows - unasked).await;
+            upload.push(value.bytes()).await?;
+            let (key, attributes) = (key(value), value.attributes());
+            upload.finish(Command::Put { key, attributes, condition: Condition::Always }).await
+        };
+        let insist = |seed| async move {
+            for _ in 0..3 {
+                let patience = Box::pin(cluster.sleep(Duration::from_secs(3)));
+                if let Either::Left((Ok(_), _)) = select(Box::pin(attempt(seed)), patience).await {
+                    return Some((cluster.world.now() - began).as_secs());
                 }
-                None
-            };
-            let ends = offer(cluster, (2 * SMALL_PEAK, 10), insist).await;
-            let stored = ends.iter().flatten().filter(|&at| (5..10).contains(at)).count() as u64;
-            assert!(stored >= 5 * SMALL_PEAK * 3 / 4, "{stored} are stored in the last 5 s");
-        })
-    });
+            }
+            None
+        };
+        let ends = offer(cluster, (2 * SMALL_PEAK, 10), insist).await;
+        let stored = ends.iter().flatten().filter(|&at| (5..10).contains(at)).count() as u64;
+        assert!(stored >= 5 * SMALL_PEAK * 3 / 4, "{stored} are stored in the last 5 s");
+    })
 }
