@@ -196,7 +196,8 @@ class Plan:
         job.run("cargo", "test", *options, *binaries.without_server())
 
     def _check_promises(self, job: Job) -> None:
-        for name, shape in (("promises", []), ("takeovers", ["--nodes=9", "--faults=stall_leaders"])):
+        takeovers = ["--nodes=9", "--faults", "stall_leaders", "kill_half_then_the_other"]
+        for name, shape in (("promises", []), ("takeovers", takeovers)):
             place = OUT / name
             shutil.rmtree(place, ignore_errors=True)
             place.mkdir()
