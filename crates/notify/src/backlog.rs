@@ -74,18 +74,22 @@ impl Backlog {
         self.removed.notify_waiters();
     }
 
-    /// Lets the events of all other keys pass those of a lane's first, and those that have not been refused go first.
+    /// Lets the events of all other keys pass those of a lane's first.
     pub fn defer(&self, lane: usize) {
         let mut events = self.lanes[lane].events.lock();
         let Some(front) = events.front_mut() else { return };
         front.was_refused = true;
         let first = front.subject;
-        let refused = HashSet::<u64>::from_iter(
-            events.iter().filter(|it| it.was_refused).map(|it| it.subject),
-        );
-        events
-            .make_contiguous()
-            .sort_by_key(|it| (it.subject == first, refused.contains(&it.subject)));
+        events.make_contiguous().sort_by_key(|it| it.subject == first);
+        put_refused_last(&mut events);
+    }
+
+    /// Waits until a lane begins with an event that has not been refused.
+    pub async fn until_untried(&self, lane: usize) {
+        let Lane { events, added } = &self.lanes[lane];
+        while put_refused_last(&mut events.lock()) == 0 {
+            added.notified().await;
+        }
     }
 
     /// The bookmark before the oldest event that is from the log.
@@ -113,4 +117,12 @@ impl Backlog {
             }
         }
     }
+}
+
+/// Moves the events of refused keys behind the others, and returns how many those are.
+fn put_refused_last(events: &mut VecDeque<Waiting>) -> usize {
+    let refused =
+        HashSet::<u64>::from_iter(events.iter().filter(|it| it.was_refused).map(|it| it.subject));
+    events.make_contiguous().sort_by_key(|it| refused.contains(&it.subject));
+    events.partition_point(|it| !refused.contains(&it.subject))
 }

@@ -22,7 +22,7 @@ use tracing::{error, info, warn};
 use crate::backlog::Backlog;
 use crate::event::Event;
 use crate::metrics::{Metrics, Report};
-use crate::webhook::{Poster, Webhook};
+use crate::webhook::{Answer, Poster, Webhook};
 
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));
 const TURN_SUFFIX: &str = ".turn";
@@ -304,12 +304,16 @@ impl Queue {
                 Err(error) => {
                     failures.inc();
                     let first = subject(&records[0]);
+                    let is_refusal = error.downcast_ref().is_some_and(Answer::is_refusal);
                     self.warnings.retrying(
                         &error.context(format!("posting {first} to {queue}, at {webhook}")),
                     );
-                    sleep(delay).await;
                     if records.len() == 1 {
                         self.backlog.defer(lane);
+                    }
+                    tokio::select! {
+                        () = sleep(delay) => {}
+                        () = self.backlog.until_untried(lane), if is_refusal => {}
                     }
                     (most, delay) = (1, RETRY_DELAYS.1.min(2 * delay));
                 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST, USER_AGENT};
-use hyper::{Request, Uri};
+use hyper::{Request, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use percent_encoding::percent_decode_str;
 use shardwright_client::Trust;
@@ -89,6 +89,23 @@ impl Connection {
     }
 }
 
+/// A status that is no 2xx.
+#[derive(Debug)]
+pub struct Answer(StatusCode);
+
+impl Answer {
+    /// Whether it may be about the events. The other statuses ask for a pause.
+    pub fn is_refusal(&self) -> bool {
+        !matches!(self.0.as_u16(), 408 | 429 | 502..=504)
+    }
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "it answers {}", self.0)
+    }
+}
+
 /// Posts one body at a time.
 pub struct Poster {
     webhook: Webhook,
@@ -131,7 +148,7 @@ impl Poster {
         {
             self.kept = Some(connection);
         }
-        ensure!(head.status.is_success(), "it answers {}", head.status);
+        ensure!(head.status.is_success(), Answer(head.status));
         Ok(())
     }
 

@@ -9,3 +9,5 @@ When an event is refused by itself, all of its key's now go to the back of their
 The same tester read that any bucket's administrator can send events to any queue. That is as documented, and `notify` gets only those of the buckets that its key may read.
 
 The tests are `an_event_that_is_always_refused_holds_up_only_its_own_key` and `a_key_for_one_bucket_gets_no_events_that_another_bucket_sends_to_its_queue`.
+
+A model, as a tester, then had 400 keys refused, which delayed others by up to 54 s. The lane paused for up to 2 s after each refusal. It now pauses only while all of its keys have been refused, or if the receiver gives no answer, or 408, 429 or 502 to 504. So a receiver that answers 500 to everything gets one request for each waiting key before the pauses begin. The test is `hundreds_of_refused_keys_hold_up_no_other`.

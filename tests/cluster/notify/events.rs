@@ -156,6 +156,21 @@ async fn an_event_that_is_always_refused_holds_up_only_its_own_key() {
     NOTIFY.says(&cluster, &format!("posting {BUCKET}/{REFUSED}")).await;
 }
 
+/// With a pause after each refusal, the first would take over ten minutes.
+#[tokio::test]
+async fn hundreds_of_refused_keys_hold_up_no_other() {
+    let cluster = Cluster::new(1).await;
+    let (client, receiver) = (cluster.client(), Receiver::new().await);
+    set_rules(&cluster, BUCKET, &rule("jobs", ALL, "*")).await;
+    let put = async |number| client.put(BUCKET, &format!("{REFUSED}-{number}"), "").await.unwrap();
+    futures::future::join_all((0..400).map(put)).await;
+    let _notify = start(&cluster, &(receiver.target("jobs") + " --connections 1"));
+    for key in ["first", "second"] {
+        client.put(BUCKET, key, "").await.unwrap();
+        receiver.until_has(&cluster, &format!("ObjectCreated:Put {key}")).await;
+    }
+}
+
 #[tokio::test]
 async fn a_delete_whose_line_has_been_trimmed_is_announced_by_a_listing() {
     let cluster = Cluster::new(1).await;
