@@ -35,6 +35,23 @@ A model, as a tester, then found four regressions in minutes.
 - **That a run's last file comes before its last version.** If it was late, it passed for the next run's.
 - **That a run's last file is its name's latest put.** Behind a front, the next run may have replaced that before the last version came. A run that has stored a segment, and whose listed files were then all replaced, has been outrun.
 
+## Backlogs
+
+A second tester, also a model, showed that the fold assumed an order which no front keeps. A backlog's files pass any number of its playlists, so a name can have the next run's put before its own is listed. The fold now assumes only that one key's writes keep their order, and that files pass each other by a few at most. The front has since stopped a file from passing an HLS playlist that names it, but older fronts do not.
+
+The question is what two puts of one name mean, both before its first listing.
+
+| option | |
+|---|---|
+| The first is meant. | An uploader that copies a folder sends each file half-written first, so `join` would stand still. |
+| The sizes tell. | The next run's segment is the larger half of the time. |
+| Dates tell. | A backlog is late for both runs, and clocks may be wrong. |
+| Once one file is replaced, all later puts are the next run's. | One false sign would stop a stream for good. |
+| **The neighbours tell.** | Chosen. The put is the next run's if two files before it were replaced since its first put, or two after it were stored in between. One is enough if the playlist is behind. Then so is each put whose name was first stored before that one, which heals by itself. |
+
+A playlist is behind if another version came between its newest file and itself. The seeded histories now spool a span of their writes, as a front does. Of 1,500, the earlier fold took a wrong file or misjudged a version in 706, a first try at these rules in 91, and the last in none. It leaves out 50 of 50,156 segments that are there.
+The worst mistake on the way was to keep searching the log for an unwatched run after a restart that had been watched. That took a run's own first puts for the last run's.
+
 ## What it cost
 
 It was meant to leave less code, and did not. The fold has some 1,200 lines without its tests. The two programs lost about 590 and gained about 540, many of those for other fixes. One timer went, for the age of a run's first segment. The waits for silence and for a missing file stay, since no line says that a put will never come.

@@ -184,6 +184,15 @@ impl Content {
         }
     }
 
+    /// The date that it has got to.
+    pub fn end_ms(&self) -> Option<i64> {
+        match self {
+            Content::Media(media) => media.segments.last()?.end_ms(),
+            Content::Multivariant(_) => None,
+            Content::Manifest(it) => Some(it.start_ms? + it.periods.last()?.end_ms()),
+        }
+    }
+
     /// How long its encoder may be silent.
     pub fn patience(&self) -> Duration {
         match self {

@@ -2,7 +2,7 @@
 
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_client::{Condition, Span};
+use shardwright_client::{Condition, Position, Span};
 use shardwright_follower::Put;
 use shardwright_playlist::media::File;
 use shardwright_playlist::place::playlist_of_copy;
@@ -56,6 +56,17 @@ impl Step<'_> {
         count: usize,
         file: impl Fn(usize) -> Option<(String, Option<(u64, u64)>)>,
     ) -> Result<Option<usize>> {
+        self.first_after(self.memory.floor, input, count, file).await
+    }
+
+    /// The same, for any floor.
+    pub async fn first_after(
+        &self,
+        floor: Position,
+        input: usize,
+        count: usize,
+        file: impl Fn(usize) -> Option<(String, Option<(u64, u64)>)>,
+    ) -> Result<Option<usize>> {
         let file = &file;
         let locate = |index: usize| async move {
             let (name, range) = file(index).expect("it is within the count");
@@ -65,7 +76,7 @@ impl Step<'_> {
         let mut first = None;
         while let Some((index, source)) = found.try_next().await? {
             match source {
-                Some(source) if source.put.position > self.memory.floor => first = Some(index),
+                Some(source) if source.put.position > floor => first = Some(index),
                 None if first.is_none() && count - index < MOST_UNSTORED => {}
                 _ => break,
             }

@@ -148,7 +148,7 @@ impl Inputs {
         }
         self.unread.clear();
         self.bounds = Some(bounds.clone());
-        let backlog = take(&mut *inbox.backlog.lock());
+        let mut backlog = take(&mut *inbox.backlog.lock());
         let newest_s = found.iter().filter_map(|it| Some(it.1.as_ref()?.document.modified_s)).max();
         let mut moved = Vec::new();
         for (index, newest) in found {
@@ -161,10 +161,18 @@ impl Inputs {
             };
             let before = self.all[index].as_ref().map(|it| (it.version.position, it.live_until));
             let unseen = before.map_or(0, |it| it.0 + 1)..newest.position();
-            let earlier = backlog.iter().filter(|it| it.0 == index).map(|it| &it.1);
-            for fetched in earlier.filter(|it| unseen.contains(&it.position())).chain([&newest]) {
+            let earlier = Vec::from_iter(backlog.extract_if(.., |it| it.0 == index).map(|it| it.1));
+            let mut all =
+                earlier.into_iter().filter(|it| unseen.contains(&it.position())).chain([newest]);
+            while let Some(fetched) = all.next() {
                 let version = &fetched.document;
                 match fetched.content(directory, name, &bounds) {
+                    Ok(content) if self.must_wait(index, version, &content, reading.taken) => {
+                        let rest = [fetched].into_iter().chain(all.by_ref());
+                        inbox.backlog.lock().splice(..0, rest.map(|it| (index, it)));
+                        self.all[index].iter_mut().for_each(|it| it.is_last_of_run = true);
+                        self.unread.insert(index);
+                    }
                     Ok(content) => {
                         self.complaints[index] = None;
                         let change = match &content {
@@ -200,6 +208,30 @@ impl Inputs {
         Ok(moved)
     }
 
+    /// Whether a version would end a run from which the output may have more to take.
+    fn must_wait(
+        &self,
+        index: usize,
+        version: &Document,
+        next: &Content,
+        taken: Option<Taken>,
+    ) -> bool {
+        let is_own = taken.is_some_and(|it| it.input == Some(index));
+        let last = self.all[index].as_ref().filter(|it| is_own && !it.is_exhausted);
+        match (last.map(|it| &it.content), next) {
+            (Some(Content::Media(_)), Content::Media(media)) => {
+                self.readers[index].ends_run(version, media)
+            }
+            (Some(Content::Manifest(last)), Content::Manifest(next)) => next.is_after(last),
+            _ => false,
+        }
+    }
+
+    /// Whether a version [waits](Inputs::must_wait).
+    pub fn have_more(&self) -> bool {
+        self.all.iter().flatten().any(|it| it.is_last_of_run)
+    }
+
     /// Says until when a version makes its input live.
     fn judge(
         &self,
@@ -231,6 +263,9 @@ impl Inputs {
             unlisted: VecDeque::new(),
             begins_its_run: false,
             is_spent: None,
+            is_exhausted: false,
+            is_last_of_run: false,
+            least_delay_ms: None,
         }
     }
 
@@ -245,13 +280,23 @@ impl Inputs {
     ) {
         let own = taken.filter(|it| it.input == Some(index));
         let last = self.all[index].take();
-        if let (
-            Some(Content::Manifest(last)),
-            Content::Manifest(manifest),
-            Some(Content::Manifest(output)),
-        ) = (last.as_ref().map(|it| &it.content), &mut next.content, own.map(|it| it.content))
+        let is_restart = match (last.as_ref().map(|it| &it.content), &next.content) {
+            (Some(Content::Manifest(last)), Content::Manifest(next)) => next.is_after(last),
+            _ => change != Change::Continues,
+        };
+        let least_ms = last.as_ref().filter(|_| !is_restart).and_then(|it| it.least_delay_ms);
+        next.least_delay_ms = least_ms.into_iter().chain(next.delay_ms()).min();
+        // Where the output has got to by this input's clock, if that is another's.
+        let shown_ms = taken.and_then(|it| {
+            Some(it.content.end_ms()? + next.skew_ms(self.all[it.input?].as_ref()?)?.max(0))
+        });
+        if let (Some(Content::Manifest(last)), Content::Manifest(manifest)) =
+            (last.as_ref().map(|it| &it.content), &mut next.content)
         {
-            manifest.keep_untaken(last, output);
+            match own.map(|it| it.content) {
+                Some(Content::Manifest(output)) => manifest.keep_untaken(last, output),
+                _ => shown_ms.iter().for_each(|&it| manifest.keep_later(last, it)),
+            }
         }
         let Content::Media(media) = &mut next.content else { return };
         next.begins_its_run = matches!(change, Change::Restarts | Change::FollowsDelete)
@@ -282,7 +327,10 @@ impl Inputs {
         unlisted.resize(gone, Unlisted { listed_at: version.position, bytes });
         let is_needed = |at: usize, listed_at: Position| match own {
             Some(own) => old.first + at as u64 >= own.sequence,
-            None => taken.is_some() && listed_at > memory.floor,
+            None => {
+                taken.is_some() && listed_at > memory.floor
+                    || shown_ms.is_some() && old.segments[at].end_ms() > shown_ms
+            }
         };
         let mut total = 0;
         let kept = unlisted.iter().enumerate().rev().take_while(|(at, it)| {

@@ -49,6 +49,8 @@ pub struct Playlist {
     output: Output,
     /// Where the last output that it knew of was written, if that had ended.
     ended_at: Option<Position>,
+    /// That output's position and cursor, which has more than is stored.
+    written: Option<(Position, Option<hls::Cursor>)>,
     memory: Memory,
     /// The copies that exist, and that the janitor has not been told of.
     held: BTreeSet<String>,
@@ -65,6 +67,7 @@ impl Playlist {
         Playlist {
             inputs: Inputs::new(&shared, &name),
             ended_at: None,
+            written: None,
             renewal: None,
             output: Output::Unknown,
             memory: Memory { moved_at: shared.now(), ..Memory::default() },
@@ -99,6 +102,7 @@ impl Playlist {
             };
             drop(place.take());
             match outcome {
+                Ok(_) if self.inputs.have_more() => {}
                 Ok(wake_at) => {
                     delay = RETRY_DELAYS.0;
                     *self.inbox.busy_since.lock() = None;
@@ -204,7 +208,10 @@ impl Playlist {
         let Step { wake_at, made, .. } = step;
         self.held.extend(made.iter().cloned());
         let (outcome, may_be_listed) = match draft {
-            Ok(None) => (Ok(()), false),
+            Ok(None) => {
+                self.inputs.all.iter_mut().flatten().for_each(|it| it.is_exhausted = true);
+                (Ok(()), false)
+            }
             Ok(Some(draft)) => {
                 let outcome = self.publish(draft).await;
                 let is_unknown =
@@ -245,7 +252,7 @@ impl Playlist {
         };
         let content = document.text().and_then(|it| Content::of_output(it, output, name)).ok();
         let note = document.note().filter(|it: &Note| is_noted_as(name, &it.name));
-        let Some((content, note)) = content.zip(note) else {
+        let Some((content, mut note)) = content.zip(note) else {
             if !std::mem::replace(&mut self.has_said_foreign, true) {
                 metrics.refused_playlists.inc();
                 error!(
@@ -263,6 +270,9 @@ impl Playlist {
             );
         }
         self.memory.floor = document.version.position;
+        if let Some((_, cursor)) = self.written.take_if(|it| it.0 == document.version.position) {
+            note.cursor = cursor;
+        }
         let copies = content.copies(output, name);
         let published = Published { version: document.version, content, note, copies };
         if published.content.has_ended() && !matches!(published.content, Content::Multivariant(_)) {
@@ -311,6 +321,7 @@ impl Playlist {
     }
 
     fn set_published(&mut self, published: Published) {
+        self.written = Some((published.version.position, published.note.cursor.clone()));
         self.ended_at = published.content.has_ended().then_some(published.version.position);
         self.inputs.all.iter_mut().flatten().for_each(|it| it.is_spent = None);
         self.output = Output::Published(Box::new(published));

@@ -19,6 +19,8 @@ use crate::context::{Context, Options};
 pub const GRACE: Duration = Duration::from_millis(200);
 /// How long a new stream waits for the first input.
 const FIRST_INPUT_WAIT: Duration = Duration::from_millis(500);
+/// A put is dated in whole seconds, and encoders take different times for a segment.
+const DELAY_SPREAD_MS: i64 = 2000;
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(60));
 
 /// What the tasks of one session share.
@@ -58,6 +60,29 @@ pub struct Input {
     pub begins_its_run: bool,
     /// Whether an output that has been deleted may have had it. That is asked only while there is none.
     pub is_spent: Option<bool>,
+    /// A step has had this version, and has found nothing to publish.
+    pub is_exhausted: bool,
+    /// The next version is of another run, and waits for that.
+    pub is_last_of_run: bool,
+    /// The least by which a version of its run was stored after its last date: how far its clock is behind.
+    pub least_delay_ms: Option<i64>,
+}
+
+impl Input {
+    pub fn delay_ms(&self) -> Option<i64> {
+        Some(1000 * self.modified_s - self.content.end_ms()?)
+    }
+
+    /// Whether this version has come from a backlog. Positions then do not say what has been shown.
+    pub fn is_late(&self) -> bool {
+        self.delay_ms().zip(self.least_delay_ms).is_some_and(|it| it.0 - it.1 > DELAY_SPREAD_MS)
+    }
+
+    /// How far its clock is ahead of another's.
+    pub fn skew_ms(&self, other: &Input) -> Option<i64> {
+        let skew_ms = other.least_delay_ms? - self.least_delay_ms?;
+        Some(if skew_ms.abs() > DELAY_SPREAD_MS { skew_ms } else { 0 })
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +116,10 @@ pub struct Memory {
     pub in_step: BTreeSet<usize>,
     /// The last version of a manifest whose events have been taken.
     pub events_at: Position,
+    /// A manifest has listed a segment after the output's last, which could not be taken.
+    pub lacks_next: bool,
+    /// A run of a manifest whose versions are behind, and where the next run has stored its init segments.
+    pub outrun: Option<(String, Position)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -181,6 +210,12 @@ impl<'a> Step<'a> {
             && self.input(input).is_some_and(|it| !self.has_come(it.live_until))
     }
 
+    /// How far an input's clock is ahead of the output's own, if a backlog has made either late.
+    pub fn skew_in_backlog(&self, own: Option<usize>, input: usize) -> Option<i64> {
+        let (own, other) = (self.input(own.filter(|&it| it != input)?)?, self.input(input)?);
+        other.skew_ms(own).filter(|_| own.is_late() || other.is_late())
+    }
+
     pub fn choice(&self) -> Choice {
         self.shared.board.choose(self.name, self.inputs.len(), self.now)
     }
@@ -240,7 +275,11 @@ impl<'a> Step<'a> {
     /// Whether all inputs have ended, or have been silent for as long as was allowed.
     pub fn is_over(&mut self) -> bool {
         let is_end = |it: &Content| it.has_ended() && !matches!(it, Content::Multivariant(_));
-        self.inputs.iter().all(|it| it.as_ref().is_some_and(|it| is_end(&it.content)))
-            || self.options.end_after.is_some_and(|it| self.has_come(self.memory.moved_at + it))
+        !self.inputs.iter().flatten().any(|it| it.is_last_of_run)
+            && (self.inputs.iter().all(|it| it.as_ref().is_some_and(|it| is_end(&it.content)))
+                || self
+                    .options
+                    .end_after
+                    .is_some_and(|it| self.has_come(self.memory.moved_at + it)))
     }
 }

@@ -1,5 +1,6 @@
 //! `clip`: publishing a span of a stream, and extending it while the stream goes on.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::pin::pin;
 use std::sync::Arc;
@@ -62,6 +63,9 @@ struct Watch {
     heard_at: Mutex<[Option<Instant>; 2]>,
 }
 
+/// The folds of a growing clip's playlists, by their keys. They last while it follows the log.
+type Readers<'a> = HashMap<&'a str, Arc<Reader>>;
+
 /// What has been published.
 pub struct Summary {
     span: (Moment, Moment),
@@ -103,7 +107,7 @@ impl Clip {
                 .await?;
             let stream = self.stream().await?;
             loop {
-                match self.advance(&stream, grows).await {
+                match self.advance(&stream, &Readers::new(), grows).await {
                     Ok(Some(summary)) => return anyhow::Ok((stream, summary)),
                     Err(error) if !is_conflict(&error) => return Err(error),
                     _ => sleep(LOOK_INTERVAL).await,
@@ -156,11 +160,20 @@ impl Clip {
             let follower =
                 Follower::begin(&self.client, LogScope { bucket, prefix, ..LogScope::default() })
                     .await?;
+            let ledger = Arc::new(Ledger::following(
+                &self.client,
+                self.within(),
+                follower.bookmark().position,
+            ));
+            let reader = |key: &str| Arc::new(Reader::new(&ledger, "", key));
+            let readers =
+                Readers::from_iter(stream.renditions.iter().map(|it| (&**it, reader(it))));
             let (watch, bell) = (
                 Arc::new(Watch { follower, heard_at: Mutex::new([Some(Instant::now()), None]) }),
                 Notify::new(),
             );
-            let hear = |_: &_| {
+            let hear = |line: &_| {
+                ledger.hear(line);
                 // Its write may be as old as the follower lags.
                 let now = Instant::now();
                 let written_at = now.checked_sub(watch.follower.lag()).unwrap_or(now);
@@ -171,7 +184,7 @@ impl Clip {
                 loop {
                     watch.heard_at.lock().swap(0, 1);
                     if let Some(summary) =
-                        self.advance(stream, true).await?.filter(|it| it.has_ended)
+                        self.advance(stream, &readers, true).await?.filter(|it| it.has_ended)
                     {
                         return Ok(summary);
                     }
@@ -187,15 +200,17 @@ impl Clip {
         }
     }
 
+    fn within(&self) -> Directory {
+        Directory { bucket: self.options.bucket.clone(), prefix: self.options.directory().into() }
+    }
+
     async fn read(&self, source: &Source) -> Result<Option<(Playlist, Document)>> {
         let found = Document::read(&self.client, &source.bucket, &source.key).await;
         let Some(document) = found.with_context(|| format!("reading {source}"))? else {
             return Ok(None);
         };
-        let within =
-            Directory { bucket: source.bucket.clone(), prefix: self.options.directory().into() };
         let variant = live::read_variant(&self.client, source).await?;
-        let playlist = live::parse(&document, source, &within, variant.as_ref())
+        let playlist = live::parse(&document, source, &self.within(), variant.as_ref())
             .with_context(|| format!("{source} cannot be used"))?;
         Ok(Some((playlist, document)))
     }
@@ -220,6 +235,7 @@ impl Clip {
     async fn select(
         &self,
         rendition: &Rendition<'_>,
+        readers: &Readers<'_>,
         wanted: Wanted,
         grows: bool,
     ) -> Result<Option<Selection>> {
@@ -234,9 +250,12 @@ impl Clip {
         }
         let live = match self.read(source).await? {
             Some((Playlist::Media(media), document)) => {
-                let within = Directory { bucket: source.bucket.clone(), prefix: String::new() };
-                let ledger = Arc::new(Ledger::still(&self.client, within));
-                Some(Live::new(media, &document, Reader::new(&ledger, "", &source.key).into()))
+                let reader = readers.get(&*source.key).cloned().unwrap_or_else(|| {
+                    let ledger = Arc::new(Ledger::still(&self.client, self.within()));
+                    Reader::new(&ledger, "", &source.key).into()
+                });
+                reader.catch_up(&document).await;
+                Some(Live::new(media, &document, reader))
             }
             Some(_) => return Err(refusal(format!("{source} is not a media playlist"))),
             None => None,
@@ -264,7 +283,12 @@ impl Clip {
 
     /// Publishes all that there is, unless more is about to come that it needs. It writes nothing until every
     /// rendition has been checked, and a multivariant playlist comes last.
-    async fn advance(&self, stream: &Stream, grows: bool) -> Result<Option<Summary>> {
+    async fn advance(
+        &self,
+        stream: &Stream,
+        readers: &Readers<'_>,
+        grows: bool,
+    ) -> Result<Option<Summary>> {
         let ClipOptions { key, from_ms, to_ms, .. } = &self.options;
         let open = |key| Rendition::open(&self.client, &self.options, key);
         let (all, top) =
@@ -275,7 +299,7 @@ impl Clip {
             slack_ms: ROUNDING_MS,
             after: None,
         };
-        let Some(lead) = self.select(&all[0], wanted, grows).await? else {
+        let Some(lead) = self.select(&all[0], readers, wanted, grows).await? else {
             return Ok(None);
         };
         let moments = all[0]
@@ -292,7 +316,8 @@ impl Clip {
             slack_ms: OTHER_CUTS_MS,
             after: None,
         };
-        let others = try_join_all(all[1..].iter().map(|it| self.select(it, wanted, grows))).await?;
+        let others =
+            try_join_all(all[1..].iter().map(|it| self.select(it, readers, wanted, grows))).await?;
         let Some(selections) = [Some(lead)].into_iter().chain(others).collect::<Option<Vec<_>>>()
         else {
             return Ok(None);

@@ -221,7 +221,7 @@ impl Live {
                 }
             } else {
                 let is_map = entry.segment.map.as_ref().is_some_and(|it| it.file == file);
-                match self.reader.lasting(&file).await? {
+                match self.reader.lasting(&self.media, entry.moment.sequence, &file).await? {
                     // Runs may well share a key.
                     Meant::Older(put) if !is_map => Meant::Stored(put),
                     meant => meant,
@@ -242,6 +242,8 @@ impl Live {
             Meant::Stored(_) | Meant::Lost => false,
             // A file of ranges that has grown is vouched for by the next version.
             Meant::Newer(_) if entry.whole().file.range.is_some() => true,
+            // A run's first versions only grow, and the third says what its first puts are.
+            Meant::Newer(_) if is_whole(at) && last.sequence < self.media.first.min(1) + 2 => true,
             _ if is_whole(at) => is_recent,
             _ => later == 0,
         };

@@ -166,6 +166,7 @@ async fn look(
         };
         entries.extend(added.entries);
         is_over &= !added.is_waiting;
+        beyond.take_if(|_| added.is_waiting);
         head = Media {
             header: live.media.header.clone(),
             target_s: head.target_s.max(live.media.target_s),

@@ -28,3 +28,5 @@ Each playlist now shares a segment with the last: `a_version_that_brings_a_whole
 
 Of 15 runs, three at a time on three cores, four stalled, all while six other tests shared those cores. In each, dash.js never began, and the manifest of one was read. The starved packagers had made 60 s of media in 113 s, and the manifest stated a depth of 128 s, so the player waited at the clock's edge for media that fell ever further behind. hls.js, which goes by the playlist, played on.
 So that stall takes encoders that are slower than real time. Stating the true depth would let dash.js begin, but brings back its stall after each outage, so nothing was changed.
+
+dash.js also stalled, with ffmpeg too, [after an outage that was longer than the window](../../runs/closing-the-followers.md#players).

@@ -1,5 +1,6 @@
 //! `shardwright join`, with encoders and a viewer that the tests play themselves.
 
+mod backlogs;
 mod channels;
 mod crossing;
 mod dash;

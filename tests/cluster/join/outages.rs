@@ -71,6 +71,23 @@ async fn what_is_listed_while_nothing_can_be_copied_is_published_afterwards() {
 }
 
 #[tokio::test]
+async fn so_it_is_if_the_next_run_has_been_listed_by_then() {
+    let cluster = Cluster::new(1).await;
+    add(&cluster, 0, 3).await;
+    let _join = start_apart(&cluster).await;
+    until_listed(&cluster, 2).await;
+    quota(&cluster, "1").await;
+    for (from, end) in [(3, 5), (5, 7), (20, 23), (23, 25)] {
+        add(&cluster, from, end).await;
+        until_read(&cluster).await;
+    }
+    quota(&cluster, "none").await;
+    let joined = until_listed(&cluster, 24).await;
+    let expected = Vec::from_iter((0..7).chain(20..25).map(|it| time(TIMELESS * it)));
+    assert_eq!(between(&joined, "DATE-TIME:", "\n"), expected);
+}
+
+#[tokio::test]
 async fn a_segment_whose_name_is_used_again_before_it_can_be_copied_is_left_out() {
     const RING: u64 = 5;
     let cluster = Cluster::new(1).await;

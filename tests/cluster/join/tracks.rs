@@ -11,10 +11,10 @@ use super::{
 use crate::harness::{BUCKET, Cluster, eventually};
 
 const RUNNING: &str = "type='dynamic' minimumUpdatePeriod='PT900S'";
-const VIDEO: &str = "height='360'>";
+pub const VIDEO: &str = "height='360'>";
 
 /// An adaptation set whose files are `KIND/NUMBER.ts`. `more` closes its tag.
-fn set(kind: &str, more: &str, seconds: u64, numbers: std::ops::Range<u64>) -> String {
+pub fn set(kind: &str, more: &str, seconds: u64, numbers: std::ops::Range<u64>) -> String {
     let first = numbers.start;
     let slots =
         String::from_iter(numbers.map(|it| format!("<S t='{}' d='{seconds}'/>", it * seconds)));
@@ -24,7 +24,7 @@ fn set(kind: &str, more: &str, seconds: u64, numbers: std::ops::Range<u64>) -> S
     )
 }
 
-fn manifest(head: &str, period: &str) -> String {
+pub fn manifest(head: &str, period: &str) -> String {
     format!("<MPD {head}><Period id='0'>{period}</Period></MPD>")
 }
 

@@ -1,5 +1,6 @@
 //! `shardwright record` and `shardwright clip`, with encoders and viewers that the tests play themselves.
 
+mod backlogs;
 mod clips;
 mod crossing;
 mod dates;

@@ -7,7 +7,7 @@ use md5::{Digest, Md5};
 use shardwright_client::Position;
 use shardwright_playlist::media::{File, Media, Piece, Segment};
 
-use super::versions::{Fold, Listed, Run};
+use super::versions::{Fold, Listed, Run, WITNESSES};
 use super::writes::{Put, Writes};
 
 /// What the key of a listed file holds.
@@ -45,11 +45,20 @@ pub struct Wanted<'a> {
 }
 
 impl<'a> Wanted<'a> {
+    /// So many segments on either side are asked about it.
+    pub(super) const NEIGHBOURS: u64 = 8;
+
+    pub fn of(media: &'a Media, sequence: u64, part: Option<usize>) -> Option<Wanted<'a>> {
+        let segment = media.segment(sequence)?;
+        let piece = part.map_or(segment.whole.as_ref(), |it| segment.parts.get(it))?;
+        Some(Wanted { media, sequence, segment, piece })
+    }
+
     fn init(self) -> Option<&'a str> {
         Some(&self.segment.map.as_ref()?.file.name)
     }
 
-    fn name_at(self, sequence: u64) -> Option<&'a str> {
+    pub(super) fn name_at(self, sequence: u64) -> Option<&'a str> {
         let file = &self.media.segment(sequence)?.whole.as_ref()?.file;
         file.range.is_none().then_some(&file.name)
     }
@@ -60,12 +69,14 @@ impl<'a> Wanted<'a> {
 
     /// The names of the next few segments.
     fn next(self) -> impl Iterator<Item = &'a str> {
-        (1..=8).filter_map(move |it| self.name_at(self.sequence + it))
+        (1..=Self::NEIGHBOURS).filter_map(move |it| self.name_at(self.sequence + it))
     }
 
     /// The other names whose writes [`Fold::meant`] needs at first.
     pub fn witnesses(self) -> impl Iterator<Item = &'a str> {
-        self.init().into_iter().chain(self.previous()).chain(self.next())
+        let before = self.sequence.saturating_sub(Self::NEIGHBOURS)..self.sequence;
+        let others = before.chain([self.media.end() - 1]).filter_map(move |it| self.name_at(it));
+        self.init().into_iter().chain(others).chain(self.next())
     }
 
     fn is_newest(self) -> bool {
@@ -80,6 +91,17 @@ pub fn names_in(media: &Media) -> impl Iterator<Item = &str> {
 }
 
 impl Run {
+    /// The floor of init segments and keys. They are small, and pass the last run's last segments.
+    pub(super) fn lasting_floor(&self) -> Position {
+        if self.tail.end == self.floor { self.tail.start } else { self.floor }
+    }
+
+    /// The floor of a segment. One with a low number may have passed them too.
+    pub(super) fn floor_at(&self, sequence: u64) -> Position {
+        let is_low = self.orphans.is_some_and(|it| sequence + (WITNESSES as u64) < it);
+        if is_low { self.lasting_floor() } else { self.floor }
+    }
+
     fn add(&mut self, position: Position) {
         let (oldest, newest) = self.span.unwrap_or((self.version, position));
         self.span = Some((oldest.min(position), newest.max(position)));
@@ -137,7 +159,7 @@ impl Fold {
         versions.any(|it| it.size < self.run.size && self.run.begins_with(it) == Some(true))
     }
 
-    fn listing(&self, sequence: u64) -> Listed {
+    pub(super) fn listing(&self, sequence: u64) -> Listed {
         let own = || self.left.iter().chain(&self.listed).filter(|it| it.since >= self.run.version);
         let front = self.listed.front().map_or(0, |it| it.sequence);
         let listed = sequence.checked_sub(front).and_then(|it| self.listed.get(it as usize));
@@ -158,7 +180,11 @@ impl Fold {
             // Its file grows for as long as the run goes on.
             (listed.until, listed.name_listed_at) = (self.version, 0);
         }
-        let floor = self.run.floor.max(self.run.segments_floor).max(listed.name_listed_at);
+        let floor = self
+            .run
+            .floor_at(wanted.sequence)
+            .max(self.run.segments_floor)
+            .max(listed.name_listed_at);
         let (history, has_left) = (writes.of(name), listed.until < self.version);
         let Some(put) = history.last().filter(|it| it.has(*range)) else {
             let was_stored = history.between(floor, Position::MAX).any(|it| it.has(*range));
@@ -166,9 +192,7 @@ impl Fold {
         };
         let is_second = history.replaced(floor, Position::MAX).is_some_and(|it| it.has(*range));
 
-        if is_second && range.is_none() && self.run.outrun.contains(&put.position) {
-            return Ok(Meant::Lost);
-        } else if put.position > listed.until {
+        if put.position > listed.until {
             // Whether it is the first put of its segment shows from the segment before it on.
             let before = self.run.span.filter(|_| self.run.found_first < Some(wanted.sequence));
             let from = listed.unlisted_at.map(|it| it + 1).or(before.map(|it| it.0)).unwrap_or(1);
@@ -205,7 +229,10 @@ impl Fold {
             let follows_insert = |it| it + 1 == wanted.sequence || it == wanted.sequence;
             let may_be_insert = self.run.inserted.is_some_and(follows_insert)
                 || wanted.segment.breaks > 0 && wanted.sequence > self.run.first;
-            let is_insert = may_be_insert && put.position < start.max(floor);
+            let may_be_insert = may_be_insert
+                || self.is_intro(writes, wanted)
+                || self.began_in_insert(writes, wanted);
+            let is_insert = may_be_insert && put.position < start.max(floor + 1);
             if !is_insert {
                 self.search(writes, wanted, put.position)?;
             }
@@ -214,7 +241,8 @@ impl Fold {
                 && put.position < start;
             let is_listed_again = put.position <= listed.name_listed_at;
             let is_reused = listed.name_listed_at >= self.run.version && !self.goes_round(&listed);
-            let is_older = put.position <= self.run.floor.max(self.run.segments_floor)
+            let is_older = put.position
+                <= self.run.floor_at(wanted.sequence).max(self.run.segments_floor)
                 || is_listed_again && !is_reused
                 || is_orphan;
             // The playlist may have overtaken this one, and its next version settles that.
@@ -230,9 +258,33 @@ impl Fold {
                 return Ok(Meant::Stored(put.clone()));
             }
         }
+        if range.is_none()
+            && let Some(meant) = self.outrun(writes, wanted, put)
+        {
+            return Ok(meant);
+        }
         self.run.add(put.position);
         self.run.found_first = Some(self.run.found_first.unwrap_or(u64::MAX).min(wanted.sequence));
         Ok(Meant::Stored(put.clone()))
+    }
+
+    /// Whether a run opens with files that the last has listed too, up to a discontinuity.
+    fn is_intro(&self, writes: &Writes, wanted: Wanted) -> bool {
+        let is_old = |sequence: &u64| {
+            let put = wanted.name_at(*sequence).and_then(|it| writes.of(it).last());
+            put.is_some_and(|it| it.position <= self.run.floor.max(self.run.previous))
+        };
+        let near = wanted.sequence..wanted.sequence + Wanted::NEIGHBOURS;
+        let ends = |it: u64| wanted.media.segment(it + 1).is_some_and(|it| it.breaks > 0);
+        wanted.sequence == self.run.first && near.take_while(is_old).any(ends)
+    }
+
+    /// Whether all that is known of the run is older than the log, and follows a discontinuity.
+    fn began_in_insert(&self, writes: &Writes, wanted: Wanted) -> bool {
+        let is_old = |(oldest, span): (Position, (Position, Position))| {
+            span.1 < oldest && oldest <= self.run.version
+        };
+        wanted.segment.period > 0 && writes.oldest.zip(self.run.span).is_some_and(is_old)
     }
 
     /// Whether a segment's name has come round again, like its neighbour's. One name alone is a file that is reused.
@@ -258,16 +310,28 @@ impl Fold {
         if names_in(media).chain([&*self.playlist]).any(|it| writes.lacks(it, from)) {
             return Err(Need(from));
         }
+        // A backlog's file may pass the one before it, and a version. A run that had written it would have written
+        // that one too.
+        let versions = writes.of(&self.playlist);
+        let unread_from = if run.follows_missed { from } else { from.max(run.previous) };
+        let mut before_own = earlier.and_then(|it| versions.between(unread_from, it.0).next_back());
+        if let Some(previous) = wanted.previous().filter(|_| before_own.is_some()) {
+            if writes.lacks(previous, 1) {
+                return Err(Need(1));
+            }
+            let second = wanted.sequence.checked_sub(2).and_then(|it| wanted.name_at(it));
+            let follows = |name| writes.of(name).last().is_some_and(|it| it.position < from);
+            let is_trimmed = writes.oldest.is_some() && versions.between(0, from).nth(1).is_none();
+            let is_reused = is_trimmed || writes.of(previous).replaced(0, Position::MAX).is_some();
+            before_own.take_if(|_| !is_reused || second.is_some_and(follows));
+        }
         run.searched_from = Some(from);
         // A run writes each file once, unless its names go round.
-        if !has_ring {
+        if !has_ring && run.follows_missed {
             let replaced =
                 names_in(media).filter_map(|it| writes.of(it).replaced(from - 1, run.version));
             run.floor = replaced.map(|it| it.position).fold(run.floor, Position::max);
         }
-        // A front stores segments side by side, but not one before a version and an earlier one after that.
-        let versions = writes.of(&self.playlist);
-        let before_own = earlier.and_then(|it| versions.between(from, it.0).next_back());
         let mut unread = versions.between(from.max(run.previous), run.version);
         let foreign = unread.rfind(|it| run.disowns(it));
         // After a run that it knows, that may be one of its last versions, which a front has let these files pass.
@@ -285,8 +349,8 @@ impl Fold {
         Ok(())
     }
 
-    /// Says whether the key of an init segment, or of a key, holds what the last version meant.
-    pub fn lasting(&self, writes: &Writes, file: &File) -> Meant {
+    /// Says whether the key of an init segment, or of a key, holds what a segment needs.
+    pub fn lasting(&self, writes: &Writes, wanted: Wanted, file: &File) -> Meant {
         let history = writes.of(&file.name);
         let Some(put) = history.last().filter(|it| it.has(file.range)).cloned() else {
             return Meant::Awaited;
@@ -296,7 +360,8 @@ impl Fold {
             at if at > self.version && listed.is_none_or(|it| it.etag != put.etag) => {
                 Meant::Newer(put)
             }
-            at if at <= self.run.floor => Meant::Older(put),
+            at if at <= self.run.lasting_floor() => Meant::Older(put),
+            _ if file.range.is_none() && self.is_outlived(writes, wanted, history) => Meant::Lost,
             _ => Meant::Stored(put),
         }
     }

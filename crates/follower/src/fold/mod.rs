@@ -1,10 +1,11 @@
 //! One fold over the log's lines and a playlist's versions, which says what each listed name means.
 //!
-//! `versions` and `files` are the fold, and `writes` is what it reads. They are pure. The `ledger` gives them the
+//! `versions`, `files` and `outrun` are the fold, and `writes` is what it reads. They are pure. The `ledger` gives them the
 //! lines that a follower has heard. Only at a start, and after a gap, does it have to ask the cluster.
 
 mod files;
 mod ledger;
+mod outrun;
 #[cfg(test)]
 mod tests;
 mod versions;
@@ -82,6 +83,23 @@ impl Reader {
         fold.apply(&writes, version.version.position, text, media)
     }
 
+    /// Whether a version would begin another run.
+    pub fn ends_run(&self, version: &Document, media: &Media) -> bool {
+        let (fold, mut writes) = (self.fold.lock(), Writes::default());
+        self.gather(&mut writes, fold.witnesses(media));
+        !media.segments.is_empty() && !fold.is_same_run(&writes, version.version.position, media)
+    }
+
+    /// What tells the present run from others: its first version that was read.
+    pub fn run(&self) -> Position {
+        self.fold.lock().run.version
+    }
+
+    /// The puts of a name after a position, as far as they have been heard.
+    pub fn puts_after(&self, name: &str, after: Position) -> Vec<Put> {
+        self.ledger.history(&self.key(name)).between(after, Position::MAX).cloned().collect()
+    }
+
     /// Whether any version has gone unread or unused since this was last asked.
     pub fn take_missed(&self) -> bool {
         self.fold.lock().take_missed()
@@ -95,10 +113,13 @@ impl Reader {
     /// Says whether the key of a segment, or of a part of it, holds that. `media` is the last version, perhaps
     /// after segments of its run that have left it. Ask in its order.
     pub async fn meant(&self, media: &Media, sequence: u64, part: Option<usize>) -> Result<Meant> {
-        let Some(segment) = media.segment(sequence) else { return Ok(Meant::Lost) };
-        let piece = part.map_or(segment.whole.as_ref(), |it| segment.parts.get(it));
-        let Some(piece) = piece else { return Ok(Meant::Awaited) };
-        let wanted = Wanted { media, sequence, segment, piece };
+        let Some(wanted @ Wanted { piece, .. }) = Wanted::of(media, sequence, part) else {
+            return Ok(if media.segment(sequence).is_some() {
+                Meant::Awaited
+            } else {
+                Meant::Lost
+            });
+        };
         let mut writes = self.look(&piece.file.name).await?;
         self.gather(&mut writes, wanted.witnesses());
         if let Ok(meant) = self.fold.lock().meant(&writes, wanted) {
@@ -116,10 +137,13 @@ impl Reader {
         }
     }
 
-    /// The same for an init segment or a key.
-    pub async fn lasting(&self, file: &File) -> Result<Meant> {
-        let writes = self.look(&file.name).await?;
-        Ok(self.fold.lock().lasting(&writes, file))
+    /// The same for a segment's init segment or key.
+    pub async fn lasting(&self, media: &Media, sequence: u64, file: &File) -> Result<Meant> {
+        let wanted = [None, Some(0)].into_iter().find_map(|it| Wanted::of(media, sequence, it));
+        let Some(wanted) = wanted else { return Ok(Meant::Lost) };
+        let mut writes = self.look(&file.name).await?;
+        self.gather(&mut writes, wanted.witnesses().chain([&*wanted.piece.file.name]));
+        Ok(self.fold.lock().lasting(&writes, wanted, file))
     }
 
     /// Whether a put that is newer than a version may be what that listed, come late.

@@ -4,10 +4,11 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 
+use itertools::Itertools;
 use shardwright_client::Position;
 use shardwright_playlist::media::{Media, Piece, Segment};
 
-use super::writes::{Put, Write, Writes};
+use super::writes::{Write, Writes};
 
 /// So many segments are remembered after they have left the playlist.
 const MOST_LEFT: usize = 256;
@@ -18,7 +19,7 @@ const MOST_PARTS: usize = 32;
 /// So much is kept of a run's first version.
 const BEGINNING_BYTES: usize = 2048;
 /// A restart that lists the same numbers shows in the files of the last few.
-const WITNESSES: usize = 3;
+pub(super) const WITNESSES: usize = 3;
 
 /// What a version is to the last that was read.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -92,8 +93,12 @@ pub struct Run {
     pub segments_floor: Position,
     /// A version here is not its own, though nobody has read it.
     pub foreign: Position,
-    /// Between these two versions, the next run has replaced its files.
-    pub outrun: Range<Position>,
+    /// Versions before its first may have gone unread.
+    pub follows_missed: bool,
+    /// A later run is known to have replaced one of its files here.
+    pub outrun_at: Position,
+    /// Between these, the last run has stored its last two files. This one's first may have passed the last.
+    pub tail: Range<Position>,
     /// The last run may have stored the segments from this number on, and not listed them.
     pub orphans: Option<u64>,
     /// The log has been searched for earlier runs from here on.
@@ -205,14 +210,28 @@ impl Fold {
         Some(&media.segment(self.listed.back()?.sequence + 1)?.whole.as_ref()?.file.name)
     }
 
-    /// Where the last few files that a version shares with the last began to be replaced, if all of them were.
-    fn replaced_at(&self, writes: &Writes, position: Position, media: &Media) -> Option<Position> {
-        let replaced = |name: &str| {
+    /// Whether a version goes on from the last, or is an earlier one of that run.
+    pub fn is_same_run(&self, writes: &Writes, position: Position, media: &Media) -> bool {
+        let is_shorter = Some(media.end()) < self.listed.back().map(|it| it.sequence + 1);
+        let is_next = writes.of(&self.playlist).between(self.version, position).next().is_none();
+        let is_rewritten = |name: &&str| {
             let history = writes.of(name);
-            let old = history.between(self.own_floor(), self.version).next_back()?;
-            Some(history.between(self.version, position).find(|it| it.etag != old.etag)?.position)
+            let is_new = history.between(self.version, position).next().is_some();
+            if is_shorter {
+                return is_new || history.replaced(self.run.lasting_floor(), position).is_some();
+            }
+            let Some(old) = history.replaced(self.own_floor(), position) else { return false };
+            // A front may store the next run's files before this one's last versions, but after its files.
+            let is_outrun = |next: &str| {
+                let at = history.between(old.position, position).next().map_or(0, |it| it.position);
+                writes.of(next).between(self.run.floor, at).next().is_some()
+            };
+            let goes_on = is_next && self.first_new(media).is_some_and(is_outrun);
+            is_new && !media.is_dated() && !self.has_ring() && !goes_on
         };
-        self.last_known(media).into_iter().map(replaced).min()?.filter(|_| !self.has_ring())
+        self.shared(media).next().is_some()
+            && self.shared(media).all(|(old, new)| old.is(new))
+            && !self.last_known(media).iter().any(is_rewritten)
     }
 
     /// A version's last few files, of those whose numbers have been listed before.
@@ -249,23 +268,7 @@ impl Fold {
 
         let end = self.listed.back().map(|it| it.sequence + 1);
         let is_shorter = Some(media.end()) < end;
-        let is_rewritten = |name: &&str| {
-            let history = writes.of(name);
-            let is_new = history.between(self.version, position).next().is_some();
-            let is_other = !media.is_dated()
-                && !self.has_ring()
-                && history.replaced(self.own_floor(), position).is_some();
-            is_new && (is_shorter || is_other)
-        };
-        // A front may store the next run's files before this one's last versions.
-        let replaced_at = self.replaced_at(writes, position, media);
-        let is_outrun = !has_missed
-            && replaced_at.zip(self.first_new(media)).is_some_and(|(at, name)| {
-                writes.of(name).between(self.version, at).next().is_some()
-            });
-        let is_same_run = self.shared(media).next().is_some()
-            && self.shared(media).all(|(old, new)| old.is(new))
-            && (is_outrun || !self.last_known(media).iter().any(is_rewritten));
+        let is_same_run = self.is_same_run(writes, position, media);
         let change = match is_same_run {
             true if is_shorter && !media.has_ended => return Change::IsStale,
             true => Change::Continues,
@@ -278,15 +281,14 @@ impl Fold {
                 }
             }
         };
-        if is_same_run && replaced_at.is_some() {
-            self.run.outrun = self.version..position;
-        }
         if !is_same_run {
-            let last_put = self.last_put(writes);
+            let tail = self.tail(writes);
             self.left.extend(self.listed.drain(..));
-            self.left.iter_mut().for_each(|it| it.until = it.until.min(last_put));
+            for (age, it) in self.left.iter_mut().rev().enumerate() {
+                it.until = it.until.min(if age < WITNESSES { tail.end } else { tail.start });
+            }
             let reached = end.filter(|&it| media.first < it);
-            let floor = if reached.is_some() { last_put } else { 0 };
+            let floor = if reached.is_some() { tail.end } else { 0 };
             // Its last segments may have come after its last version.
             let is_stored = |(name, _): &(String, _)| {
                 writes.of(name).between(self.run.floor, self.version).next().is_some()
@@ -294,26 +296,32 @@ impl Fold {
             let late = self.last_names.iter().rposition(|it| !is_stored(it)).map_or(0, |it| it + 1);
             let orphans = reached.map(|it| it.saturating_sub(late as u64));
             self.begin_run((position, text, media), self.run.floor.max(floor), orphans);
+            (self.run.tail, self.run.follows_missed) = (tail, has_missed);
         }
         self.list((last, position), media);
         change
     }
 
-    /// Where the present run has stored its last file. A front may store the next run's before its last version.
-    fn last_put(&self, writes: &Writes) -> Position {
-        let last = |(name, since): &(String, Position)| {
-            let puts = |before| writes.of(name).between(self.run.floor, before);
-            let is_new = |it: &&Put| it.position > self.run.outrun.start;
-            let listed = puts(*since).next_back().filter(|_| *since != self.run.outrun.end);
-            let own = listed.or_else(|| puts(self.version).find(is_new));
-            own.map_or(writes.of(name).after, |it| it.position)
+    /// Where the present run has stored its last few files. The next may have replaced them before they were listed.
+    fn tail(&self, writes: &Writes) -> Range<Position> {
+        let is_behind =
+            self.last_names.iter().any(|it| self.waited(writes, &it.0, self.run.floor, it.1) > 0);
+        let known = self.run.span.filter(|_| self.run.outrun_at == 0).map(|it| it.0 - 1);
+        let start = known.or((is_behind || self.run.outrun_at > 0).then_some(0));
+        let start = start.filter(|_| !self.has_ring()).map(|it| it.max(self.run.floor));
+        let own = |(name, since): &(String, Position)| {
+            let puts = |after, before| writes.of(name).between(after, before);
+            let own = start.and_then(|it| puts(it, *since).next());
+            let own = own.or_else(|| puts(self.run.floor, *since).next_back());
+            let own = own.or_else(|| puts(self.run.floor, self.version).next());
+            own.map_or(writes.of(name).after, |it| it.position).min(self.version)
         };
-        let newest = self.run.span.map_or(0, |it| it.1);
-        self.last_names
-            .iter()
-            .map(last)
-            .max()
-            .map_or(self.version, |it| it.min(self.version).max(newest))
+        let mut all = self.last_names.iter().map(own).sorted().rev();
+        let end = all.next().map_or(self.version, |it| it.max(self.run.span.map_or(0, |it| it.1)));
+        let is_long =
+            self.listed.back().is_some_and(|it| it.sequence >= self.run.first + WITNESSES as u64);
+        all.next().filter(|&it| is_long && it > start.unwrap_or(self.run.version)).unwrap_or(end)
+            ..end
     }
 
     fn begin_run(

@@ -1,6 +1,7 @@
 //! What an encoder changes in a manifest besides adding segments, and what has left its timelines too soon.
 
 use super::manifest::{Manifest, Period, duration_ms, duration_text};
+use super::timeline::Slot;
 use super::xml::Element;
 
 /// The children that may change while a period runs, at any level.
@@ -20,18 +21,36 @@ impl Manifest {
         self.root.set("minimumUpdatePeriod", duration_text(update_ms));
     }
 
+    /// Whether it is of a later run than another version.
+    pub fn is_after(&self, last: &Manifest) -> bool {
+        self.start_ms.is_some_and(|it| Some(it) != last.start_ms)
+    }
+
     /// Keeps the segments of the same run's last version from the output's last on, where this has dropped them.
     pub fn keep_untaken(&mut self, last: &Manifest, output: &Manifest) {
         let Some(taken) = output.periods.last() else { return };
         let Some(old) = last.periods.iter().rfind(|it| it.is_like(taken)) else { return };
-        let is_same_run = self.start_ms.is_none_or(|it| Some(it) == last.start_ms);
+        self.keep(last, old, |index, slot| {
+            taken.tracks[index].slots.last().is_none_or(|it| slot.time < it.time)
+        });
+    }
+
+    /// The same for those that end after a date.
+    pub fn keep_later(&mut self, last: &Manifest, date_ms: i64) {
+        let Some((old, start_ms)) = last.periods.last().zip(last.start_ms) else { return };
+        let shown_ms = date_ms - start_ms - old.start_ms;
+        self.keep(last, old, |index, slot| old.tracks[index].ms(slot.end()) < shown_ms);
+    }
+
+    fn keep(&mut self, last: &Manifest, old: &Period, is_shown: impl Fn(usize, Slot) -> bool) {
+        let is_same_run = !self.is_after(last);
         let new = self.periods.iter_mut().find(|it| it.id == old.id && it.is_like(old));
         let Some(new) = new.filter(|_| is_same_run) else { return };
-        for ((new, old), taken) in new.tracks.iter_mut().zip(&old.tracks).zip(&taken.tracks) {
-            let Some((first, taken)) = new.slots.get(0).zip(taken.slots.last()) else { continue };
-            let start = old.slots.count(|it| it.time < taken.time);
+        for (index, (new, old)) in new.tracks.iter_mut().zip(&old.tracks).enumerate() {
+            let Some(first) = new.slots.get(0) else { continue };
+            let start = old.slots.count(|it| is_shown(index, it));
             let end = old.slots.count(|it| it.time < first.time);
-            if old.slots.get(end).is_some_and(|it| it.time == first.time) {
+            if start < end && old.slots.get(end).is_some_and(|it| it.time == first.time) {
                 let listed = std::mem::take(&mut new.slots);
                 new.slots
                     .append(&old.slots, start.max(end.saturating_sub(MOST_UNTAKEN_SLOTS))..end);

@@ -4,6 +4,7 @@
 //! found by the clock lists nothing that could be copied first, so its players read the inputs themselves.
 
 mod changes;
+mod extend;
 mod manifest;
 mod new_period;
 mod splice;

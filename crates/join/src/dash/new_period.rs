@@ -28,12 +28,13 @@ impl Splice<'_, '_> {
             if !self.keep_new(input, from, &mut period, least_segments).await? {
                 continue;
             }
-            self.place(from, &mut period);
+            let skipped_ms = self.place(from, &mut period);
             let Some(inits) = self.copy_inits(input, &period, is_restart).await? else { continue };
             period.bases = self.bases(input, &period);
             let wanted = period.clone();
             period.tracks.iter_mut().for_each(|it| it.slots = Timeline::default());
             let before = (self.has_grown, self.step.memory.floor);
+            let lacks_next = self.step.memory.lacks_next;
             self.manifest.periods.push(period);
             self.has_more = false;
             self.extend(input, &wanted).await?;
@@ -45,9 +46,9 @@ impl Splice<'_, '_> {
             self.take_changes(input, source);
             if let [.., before, last] = &self.manifest.periods[..] {
                 self.step.shared.context.metrics.discontinuities.inc();
-                if self.run == run_of(from, source)
-                    && self.input == Some(input)
-                    && last.start_ms > before.end_ms()
+                let is_same_run = self.run == run_of(from, source) && self.input == Some(input);
+                if last.start_ms > before.end_ms()
+                    && (is_same_run || lacks_next || skipped_ms > from.target_ms())
                 {
                     self.step.note_skip(format_args!("its period {}", last.id));
                 }
@@ -75,9 +76,21 @@ impl Splice<'_, '_> {
         least: usize,
     ) -> Result<bool> {
         let (mut begin_ms, leads) = (i64::MIN, period.leads());
+        let last = self.manifest.periods.last();
+        let shown_ms =
+            self.shift_ms(from).zip(last).map(|it| it.1.end_ms() - it.0 - period.start_ms);
+        let in_backlog = shown_ms.zip(self.step.skew_in_backlog(self.input, input));
         for track in &mut period.tracks {
             let file = |index| Some((self.beside(&track.name(track.slots.get(index)?)), None));
-            let first = self.step.first_new(input, track.slots.len(), file).await?;
+            let mut first = self.step.first_new(input, track.slots.len(), file).await?;
+            if let Some((shown_ms, skew_ms)) = in_backlog {
+                let unshown =
+                    track.slots.count(|it| track.ms(it.end()) <= shown_ms + skew_ms.max(0));
+                let count = track.slots.len() - unshown;
+                let later = self.step.first_after(0, input, count, |it| file(unshown + it)).await?;
+                first = first.into_iter().chain(later.map(|it| unshown + it)).min();
+                begin_ms = begin_ms.max(shown_ms + skew_ms.min(0));
+            }
             match first.and_then(|it| track.slots.get(it)) {
                 _ if !leads(track) => track.slots.drop_first(first.unwrap_or(usize::MAX)),
                 Some(first) => begin_ms = begin_ms.max(track.ms(first.time)),
@@ -85,10 +98,9 @@ impl Splice<'_, '_> {
             }
         }
         // The clocks tell what has been shown already, unless this encoder's is far behind.
-        if let (Some(shift_ms), Some(last)) = (self.shift_ms(from), self.manifest.periods.last())
-            && shift_ms + period.end_ms() > last.end_ms() - 2 * from.target_ms()
-        {
-            begin_ms = begin_ms.max(last.end_ms() - shift_ms - period.start_ms);
+        let length_ms = period.end_ms() - period.start_ms;
+        if let Some(shown_ms) = shown_ms.filter(|it| length_ms > it - 2 * from.target_ms()) {
+            begin_ms = begin_ms.max(shown_ms);
         }
         let count_old =
             |track: &Track| track.slots.count(|it| track.ms(it.time + it.duration / 2) < begin_ms);
@@ -115,8 +127,9 @@ impl Splice<'_, '_> {
     }
 
     /// Moves a period to its time in the output, which is by the clock, but never before the last one's end.
-    fn place(&self, from: &Manifest, period: &mut Period) {
-        let Some(last) = self.manifest.periods.last() else { return };
+    /// Returns how much of its beginning is left out.
+    fn place(&self, from: &Manifest, period: &mut Period) -> i64 {
+        let Some(last) = self.manifest.periods.last() else { return 0 };
         let start_ms = self.shift_ms(from).map(|it| it + period.start_ms);
         let end_ms = last.end_ms().max(last.start_ms + 1);
         // A period can begin in the middle of a segment of audio, but not of video.
@@ -126,6 +139,7 @@ impl Splice<'_, '_> {
         let by_clock = start_ms.map(|it| (it + skipped_ms).min(self.now_ms() - length_ms));
         period.start_ms = by_clock.filter(|&it| it > end_ms + from.target_ms()).unwrap_or(end_ms);
         period.tracks.iter_mut().for_each(|it| it.skip(skipped_ms));
+        skipped_ms
     }
 
     /// Returns their fingerprint, unless one is missing.
@@ -143,6 +157,11 @@ impl Splice<'_, '_> {
                 return Ok(None);
             };
             sources.push((source, period.copy(self.step.name, file)));
+        }
+        if self.outrun_at(input).is_some()
+            && fingerprint(sources.iter().map(|it| &it.0)) != self.inits
+        {
+            return Ok(None);
         }
         for (source, copy) in &sources {
             self.copy(source, copy).await?;

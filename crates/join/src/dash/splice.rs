@@ -8,14 +8,11 @@ use shardwright_playlist::dates;
 use shardwright_playlist::place::directory_of;
 
 use super::manifest::{Manifest, Period, duration_text};
-use super::timeline::Slot;
 use super::track::Track;
 use crate::content::{Content, Draft, Note};
 use crate::files::Source;
 use crate::step::{GRACE, Step, Wait};
 
-/// A longer backlog is published in several versions.
-const MOST_SEGMENTS: usize = 50;
 const MOST_BEHIND_MS: i64 = 86_400_000;
 
 pub struct Splice<'s, 'a> {
@@ -131,7 +128,7 @@ impl<'a> Splice<'_, 'a> {
         let mut is_whole = false;
         if let Some(own) = self.input
             && let Some((period, is_final)) = self.same_period(own)
-            && !self.has_other_inits(own, period).await?
+            && (self.keeps_inits(own, period) || !self.has_other_inits(own, period).await?)
         {
             self.take_changes(own, period);
             self.extend(own, period).await?;
@@ -186,7 +183,7 @@ impl<'a> Splice<'_, 'a> {
     }
 
     /// The period of an input that the last one can go on from, and whether it is that input's last.
-    fn same_period(&self, input: usize) -> Option<(&'a Period, bool)> {
+    pub fn same_period(&self, input: usize) -> Option<(&'a Period, bool)> {
         let (from, last) = (manifest_of(self.step, input)?, self.last());
         let (_, id) = self.run.split_once(' ').unwrap_or_default();
         let is_same_run = |period: &Period| match from.start_ms {
@@ -215,81 +212,6 @@ impl<'a> Splice<'_, 'a> {
         };
         let index = from.periods.iter().rposition(fits)?;
         Some((&from.periods[index], index + 1 == from.periods.len()))
-    }
-
-    /// Copies the segments that follow those of the last period, as far as they are stored.
-    pub async fn extend(&mut self, input: usize, from: &Period) -> Result<()> {
-        let has_ended = manifest_of(self.step, input).is_some_and(Manifest::has_ended);
-        let others = Vec::from_iter((0..self.step.inputs.len()).filter(|&it| it != input));
-        // A stop cuts the last segment short, and another locked encoder has the whole of it.
-        let spares_last = has_ended
-            && self.step.options.is_epoch_locked
-            && others.into_iter().any(|it| self.step.is_live(it) && self.same_period(it).is_some());
-        let (mut is_missing, mut is_still) = (false, false);
-        let (waits, stuck) = (self.step.waits.clone(), self.step.memory.stuck);
-        let (reach_ms, leads) = (from.reach_ms(), from.leads());
-        for (index, track) in from.tracks.iter().enumerate() {
-            let own = &self.last().tracks[index];
-            let taken = own.slots.last().map(|it| it.time);
-            let is_old =
-                |it: Slot| Some(it.time) <= taken || !leads(track) && it.end() <= own.offset;
-            let listed = track.slots.len().saturating_sub(spares_last.into());
-            // A track that ran ahead would leave a hole in the others, if its encoder then died.
-            let usable = track.slots.count(|it| track.ms(it.time + it.duration / 2) <= reach_ms);
-            let new = track.slots.count(is_old)..usable.min(listed);
-            for (count, slot) in new.filter_map(|it| track.slots.get(it)).enumerate() {
-                if count == MOST_SEGMENTS {
-                    self.step.retry(Wait::Other);
-                    self.has_more = true;
-                    break;
-                }
-                let is_newest = !has_ended && track.slots.last() == Some(slot);
-                if !self.take(input, index, slot, is_newest).await? {
-                    (is_missing, is_still) = (true, is_still || count == 0);
-                    break;
-                }
-            }
-        }
-        // What the other tracks have gained does not end the wait for that one.
-        if is_still {
-            (self.step.waits, self.step.memory.stuck) = (waits, stuck);
-        }
-        if is_missing {
-            self.has_more |= !self.step.note_missing(input);
-        }
-        Ok(())
-    }
-
-    async fn take(
-        &mut self,
-        input: usize,
-        track: usize,
-        slot: Slot,
-        is_newest: bool,
-    ) -> Result<bool> {
-        let own = &self.last().tracks[track];
-        let (file, before) = (own.name(slot), own.slots.last().map(|it| own.name(it)));
-        let init = own.init.as_ref().map(|it| self.beside(it));
-        let Some(source) = self.step.locate(input, &self.beside(&file), None).await? else {
-            return Ok(false);
-        };
-        // Its name may still hold an earlier run's segment: the manifest has overtaken it, or its upload has failed.
-        if let Some(before) = before.filter(|_| source.put.position < self.step.memory.floor)
-            && let Some(before) = self.step.locate(input, &self.beside(&before), None).await?
-            && source.put.position < before.put.position
-            && (is_newest || self.step.is_from_before(&source, init.as_deref()).await?)
-        {
-            return Ok(false);
-        }
-        if !self.step.is_as_listed(&source, init.as_deref()).await? {
-            return Ok(false);
-        }
-        self.copy(&source, &self.last().copy(self.step.name, &file)).await?;
-        self.step.note_progress(self.step.memory.floor.max(source.put.position));
-        let last = self.manifest.periods.last_mut().expect("it has been read");
-        last.tracks[track].slots.push(slot, 1);
-        self.has_grown = true;
-        Ok(true)
     }
 
     /// An earlier attempt, or another process, may have made the copy. It stays, whatever its source holds now.

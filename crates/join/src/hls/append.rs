@@ -2,6 +2,8 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use shardwright_client::Position;
+use shardwright_follower::Meant;
 use shardwright_playlist::media::{File, Map, Media, Piece, Segment, milliseconds, with_iv};
 use shardwright_playlist::place::{copies_of, directory_of, extension, relative_uri};
 use shardwright_playlist::tables;
@@ -31,6 +33,9 @@ pub struct Cursor {
     pub fingerprint: Option<String>,
     /// The open segment's parts are not those of one segment of one input.
     pub is_spliced: bool,
+    /// The [run](shardwright_follower::Reader::run) that it is from, if this process has taken it.
+    #[serde(skip)]
+    pub run: Option<Position>,
     /// The copies of the map and the keys that are in force.
     lasting: Vec<Lasting>,
 }
@@ -196,7 +201,7 @@ impl Splice<'_, '_> {
             }
         }
         self.input = Some(input);
-        self.cursor.at = at;
+        (self.cursor.at, self.cursor.run) = (at, Some(self.step.readers[input].run()));
         self.cursor.is_spliced =
             at.part.is_some_and(|part| if is_new { part > 0 } else { is_spliced });
         self.appended += 1;
@@ -210,9 +215,19 @@ impl Splice<'_, '_> {
         Ok(meant.stored().map(|it| Source::of(input, &piece.file, it)))
     }
 
-    /// Whether a piece has left its input's playlist.
+    /// Whether a later run has replaced a segment's init segment or key.
+    pub async fn is_outlived(&self, input: usize, sequence: u64, file: &File) -> Result<bool> {
+        let Some(from) = media_of(self.step, input).filter(|it| sequence < it.end()) else {
+            return Ok(false);
+        };
+        Ok(self.step.readers[input].lasting(from, sequence, file).await? == Meant::Lost)
+    }
+
+    /// Whether a piece has left its input's playlist, or is about to.
     pub fn has_left(&self, input: usize, from: &Media, at: At) -> bool {
-        self.step.input(input).is_some_and(|it| at.sequence < from.first + it.unlisted.len() as u64)
+        self.step.input(input).is_some_and(|it| {
+            it.is_last_of_run || at.sequence < from.first + it.unlisted.len() as u64
+        })
     }
 
     fn key_file(&self, input: usize, key: &Tag) -> Option<File> {
@@ -260,6 +275,9 @@ impl Splice<'_, '_> {
             else {
                 return Ok(None);
             };
+            if self.is_outlived(input, at.sequence, &file).await? {
+                return Ok(None);
+            }
             let is_equal = |it: &&Lasting| (&it.etag, it.range) == (&source.put.etag, file.range);
             let copy = match self.cursor.lasting.iter().find(is_equal) {
                 Some(known) if joint == Joint::Handover => known.copy.clone(),

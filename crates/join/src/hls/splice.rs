@@ -215,6 +215,9 @@ impl Splice<'_, '_> {
     /// An encoder that has restarted from 0 may list the same numbers, but has overwritten the last piece.
     /// Its init segment may come so late that the last run's has been copied in its place.
     async fn is_same_run(&mut self, input: usize, from: &Media) -> Result<bool> {
+        // The fold tells that from the next run's files having passed this one's playlists.
+        let is_watched = self.cursor.run == Some(self.step.readers[input].run());
+        let next = self.cursor.at.next().0.min(from.end() - 1);
         let files = from.segment(self.cursor.at.sequence).map(|it| self.lasting_files(input, it));
         for (file, _) in files.into_iter().flatten().filter(|it| it.0.range.is_none()) {
             if let Some(etag) = self.cursor.etag_of(&file)
@@ -223,6 +226,7 @@ impl Splice<'_, '_> {
                     .locate_listed(input, &file.name)
                     .await?
                     .is_some_and(|it| it.put.etag != etag)
+                && !(is_watched && self.is_outlived(input, next, &file).await?)
             {
                 return Ok(false);
             }
@@ -242,7 +246,7 @@ impl Splice<'_, '_> {
                 reader.vouch(found.put.position);
             }
         }
-        Ok(is_same)
+        Ok(is_same || is_watched && self.stored(input, from, self.cursor.at).await?.is_none())
     }
 
     /// Goes on after a discontinuity, with what an input has stored since the last piece, if that is enough.
@@ -366,18 +370,31 @@ impl Splice<'_, '_> {
         }
         let file =
             |index: usize| pieces.get(index).map(|it| (it.2.file.name.clone(), it.2.file.range));
-        let Some(first) = self.step.first_new(input, pieces.len(), file).await? else {
-            return Ok(None);
+        let has_restarted = self.input == Some(input)
+            && self.cursor.run.is_some_and(|it| it != self.step.readers[input].run())
+            && (from.first <= 1 && from.is_dated()
+                || self.step.input(input).is_some_and(|it| it.begins_its_run));
+        let mut first = match has_restarted {
+            true => Some(0),
+            false => self.step.first_new(input, pieces.len(), file).await?,
+        };
+        let is_before = |(at, segment, piece): &(At, &Segment, &Piece), end_ms: Option<i64>| {
+            let middle_s = segment.seconds_before(at.part.unwrap_or(0)) + piece.seconds / 2.0;
+            segment.date_ms.is_some_and(|it| Some(it + milliseconds(middle_s)) < end_ms)
         };
         // Dates tell what has been shown already, unless this encoder's clock is far behind.
         let slack_ms = 2000 * self.media.target_s as i64;
-        let shown_ms = (self.media.segments.last().and_then(Segment::end_ms))
+        let end_ms = self.media.segments.last().and_then(Segment::end_ms);
+        let mut shown_ms = end_ms
             .filter(|&end| from.segments.last().and_then(Segment::end_ms) > Some(end - slack_ms));
-        let is_shown = |(at, segment, piece): &&(At, &Segment, &Piece)| {
-            let middle_s = segment.seconds_before(at.part.unwrap_or(0)) + piece.seconds / 2.0;
-            segment.date_ms.is_some_and(|it| Some(it + milliseconds(middle_s)) < shown_ms)
-        };
-        let new = Vec::from_iter(pieces[first..].iter().skip_while(is_shown));
+        if let Some((end_ms, skew_ms)) = end_ms.zip(self.step.skew_in_backlog(self.input, input)) {
+            let unshown =
+                pieces.iter().position(|it| !is_before(it, Some(end_ms + skew_ms.max(0))));
+            first = first.into_iter().chain(unshown).min();
+            shown_ms = shown_ms.max(Some(end_ms + skew_ms.min(0)));
+        }
+        let Some(first) = first else { return Ok(None) };
+        let new = Vec::from_iter(pieces[first..].iter().skip_while(|it| is_before(it, shown_ms)));
         for rest in new.windows(least_pieces) {
             let &(at, _, piece) = rest[0];
             if is_independent(at, piece) && self.stored(input, from, at).await?.is_some() {

@@ -30,6 +30,8 @@ pub struct Style {
     /// Whether uploads come late and pass each other, and whether some never come.
     pub is_faulty: bool,
     pub loses: bool,
+    /// Of a run.
+    pub least_segments: u64,
 }
 
 pub struct Line {
@@ -149,7 +151,7 @@ impl Encoder<'_> {
 pub fn write(style: &Style, random: &mut SmallRng) -> Vec<Line> {
     let mut encoder = Encoder { style, log: Vec::new(), run: 0, first: 0, began_ms: 1 << 40 };
     for run in 0..5 {
-        let count = random.random_range(1..14);
+        let count = random.random_range(style.least_segments..14);
         encoder.run = run;
         encoder.write_run(encoder.first + count, random);
         // The clock may be set back, but no two runs begin at one time.

@@ -1,6 +1,8 @@
 //! Seeded histories of an encoder, against a follower that lags, misses versions, restarts and meets trims.
 
+mod backlogs;
 mod encoder;
+mod front;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -13,6 +15,10 @@ use super::versions::{Change, Fold};
 use super::writes::{History, Write, Writes};
 
 const SEEDS: u64 = 1500;
+
+fn wanted(media: &Media, sequence: u64) -> Wanted<'_> {
+    Wanted::of(media, sequence, None).unwrap()
+}
 
 /// What the cluster can tell a follower at one moment.
 struct View<'a> {
@@ -37,8 +43,7 @@ impl View<'_> {
     }
 
     fn meant(&self, fold: &mut Fold, began_at: Position, media: &Media, sequence: u64) -> Meant {
-        let segment = media.segment(sequence).unwrap();
-        let wanted = Wanted { media, sequence, segment, piece: segment.whole.as_ref().unwrap() };
+        let wanted = wanted(media, sequence);
         let mut writes = self.writes(began_at);
         for _ in 0..3 {
             match fold.meant(&writes, wanted) {
@@ -81,6 +86,7 @@ fn follow(seed: u64, is_faulty: bool, habits: Habits) -> usize {
         window,
         is_faulty,
         loses,
+        least_segments: 1,
     };
     let log = encoder::write(&style, random);
     let (mut began_at, mut oldest, mut found) = (0, 1, 0);
@@ -160,7 +166,9 @@ fn follow(seed: u64, is_faulty: bool, habits: Habits) -> usize {
             }
         }
         if let Some(map) = &media.segments[0].map {
-            let meant = fold.lasting(&view.writes(began_at), &map.file).stored();
+            let meant = fold
+                .lasting(&view.writes(began_at), wanted(media, media.first), &map.file)
+                .stored();
             let is_there = view.holds(INIT, &etag(&run.to_string()), *position);
             assert!(
                 meant.is_some() == is_there,
@@ -201,6 +209,7 @@ fn a_segment_is_found_although_the_next_was_asked_for_first() {
         window: 3,
         is_faulty: false,
         loses: false,
+        least_segments: 1,
     };
     let log = encoder::write(&style, &mut SmallRng::seed_from_u64(0));
     let is_full =
