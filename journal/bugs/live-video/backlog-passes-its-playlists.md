@@ -12,6 +12,7 @@ A model, as a tester, restarted ffmpeg with its default names while the cluster 
 
 - A follower begins in the middle of such a backlog, as a clip with no `record` does, or first sees the run there. That is the expected failure, `nor_does_it_if_nobody_has_watched_the_backlog`.
 - The next run's init segment passes only the last segment, and no version. That looks like a change within the run.
+- Names go round, and the backlog is longer than a lap. A tester's fuzzer then got 12 wrong segments in 803. Counting each name's puts since its earlier laps still left 550 of 1,500 seeded histories with a wrong one, and was dropped.
 - A run begins and is overwritten within one backlog, in DASH, or while the follower misses versions.
 
 **Tests.** `follower/src/fold/tests/backlogs.rs`, and `backlogs.rs` in `tests/cluster/join` and `tests/cluster/record`.
