@@ -43,6 +43,18 @@ A request's processor time at the front, as a share of `f2a1a64e`'s. Three front
 
 All but 4 points of the last column's excess were there before the machine.
 
+### One thread
+
+The excess with one thread was the loops' watchdog and their locks, which such a front has no use for. It now runs on Tokio's own scheduler. Three fronts with one thread served the same load at once, on a busy machine. These are µs for each request, in three runs.
+
+| request | `f2a1a64e` | on the loops | now |
+|---|---|---|---|
+| GET of 64 KiB | 135, 135, 141 | 145, 156, 149 | 140, 137, 144 |
+| signed PUT of 4 KiB | 1,708, 1,243, 349 | 454, 743, 368 | 437, 556, 328 |
+| signed PUT of 1 MiB | 1,380, 1,429, 1,493 | 1,565, 1,645, 1,573 | 1,323, 1,421, 1,319 |
+
+So a GET still takes 1 to 4% more. We did not trace the first two runs of small PUTs.
+
 ## What the simulation catches
 
 A seed has 60 writes to six keys, a spool of 1 MiB, and up to nine faults. It takes 7 ms. 10,000 seeds of its first form passed, after one [find](../bugs/data-loss/left-upload-waits-for-a-dead-attempt.md).
@@ -55,15 +67,3 @@ A seed has 60 writes to six keys, a spool of 1 MiB, and up to nine faults. It ta
 | A stop does not wait for writes that are not sent yet | 0 | Writes are left behind. |
 
 The last stands for a bug that was in the loop that accepts connections, which the simulation lacks. It missed [a deadlock of playlists](../bugs/availability/idle-put-holds-its-key.md) that a tester found, since it then had only one playlist. Pipelining and TLS are outside it too, and only tests with real sockets cover them.
-
-### One thread
-
-The excess with one thread was the loops' watchdog and their locks, which such a front has no use for. It now runs on Tokio's own scheduler. Three fronts with one thread served the same load at once, on a busy machine. These are µs for each request, in three runs.
-
-| request | `f2a1a64e` | on the loops | now |
-|---|---|---|---|
-| GET of 64 KiB | 135, 135, 141 | 145, 156, 149 | 140, 137, 144 |
-| signed PUT of 4 KiB | 1,708, 1,243, 349 | 454, 743, 368 | 437, 556, 328 |
-| signed PUT of 1 MiB | 1,380, 1,429, 1,493 | 1,565, 1,645, 1,573 | 1,323, 1,421, 1,319 |
-
-So a GET still takes 1 to 4% more. We did not trace the first two runs of small PUTs.

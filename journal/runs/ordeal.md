@@ -8,5 +8,7 @@ Chromium plays one stream with hls.js, through a second front. Everything shared
 | peak a second | served, of the peak | attempts that timed out | packets lost | failed ffmpegs | lost segments, of 368 | the browser played |
 |---|---|---|---|---|---|---|
 | 219 | 115% | 13,863 | 11,428 | 0 | 0 | 46 of 46, in one stretch |
+| 398 | 92% | 28,511 | 14,441 | 0 | 0 | the same |
+| 424 | 98% | 28,941 | 14,907 | 0 | 0 | the same |
 
 The peak is low and uneven on such a machine, so the percents say little. The run does not measure how long the picture stood still.

@@ -23,7 +23,7 @@ use crate::body::raw::RawBody;
 use crate::reply::error::from_service;
 use crate::request::Request;
 use crate::request::head::SESSION_TOKEN;
-use crate::write::settling;
+use crate::request::id::called_off_began;
 
 /// How often a long request checks that its credential has not been revoked.
 pub const RECHECK_PERIOD: Duration = Duration::from_secs(1);
@@ -255,7 +255,7 @@ impl Authenticator {
                 let signer = self.signer(service, signature.access_key, session_token).await?;
                 let check = |now| {
                     signature.check_time(now, request).or_else(|late| {
-                        signature.check_time(settling::began(request, now).ok_or(late)?, request)
+                        signature.check_time(called_off_began(request, now).ok_or(late)?, request)
                     })
                 };
                 expiry::at_present(service, check).await?;

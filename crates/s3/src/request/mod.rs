@@ -5,6 +5,7 @@ pub(crate) mod aliases;
 pub(crate) mod date;
 pub(crate) mod head;
 pub(crate) mod hoisted;
+pub(crate) mod id;
 pub(crate) mod operation;
 pub(crate) mod query;
 pub(crate) mod redact;

@@ -9,19 +9,16 @@ use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 pub use shardwright_api::is_playlist;
-use shardwright_api::{
-    FIRST_KEY_SERIAL, ONCE_HEADER, SETTLED_HEADER, Sent, Service, Time, WriteId,
-};
+use shardwright_api::{FIRST_KEY_SERIAL, SETTLED_HEADER, Service, Time, WriteId};
 
 use crate::auth::caller::Caller;
 use crate::reply::Reply;
 use crate::reply::error::from_service;
 use crate::request::Request;
 use crate::request::head::header;
+pub use crate::request::id::HEADER;
+use crate::request::id::{header_in, parse, short_hash};
 
-/// Its value is `TIME BALANCER UNIQUE [PROCESS COUNT]`. The time is in milliseconds since 1970, or in
-/// seconds with three decimals, since each balancer can write only one of those.
-pub const HEADER: &str = "shardwright-write-id";
 /// How far the id of a signed write may be dated ahead. So whoever holds a presigned URL cannot make
 /// its key's later playlists look older for long.
 const MAX_LEAD_MS: u64 = 5 * 60_000;
@@ -30,7 +27,7 @@ const MAX_LEAD_MS: u64 = 5 * 60_000;
 #[derive(Clone)]
 pub struct Once {
     pub id: WriteId,
-    /// Whether it is the client's own, from [`ONCE_HEADER`].
+    /// Whether it is the client's own, from [`shardwright_api::ONCE_HEADER`].
     pub is_own: bool,
     /// Whether the request has the answer that the log gives to all its copies.
     pub is_settled: Arc<AtomicBool>,
@@ -96,45 +93,4 @@ pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result
         series: is_playlist.then(|| hash(&[balancer])),
     };
     Ok(Some(Once { id, is_own, is_settled: Arc::default() }))
-}
-
-/// The date in a write's id, which nobody has verified.
-pub fn date_ms(headers: &HeaderMap) -> Option<u64> {
-    let (name, is_own) = header_in(headers);
-    Some(parse(header(headers, name).ok()??, is_own)?.0.ms)
-}
-
-fn header_in(headers: &HeaderMap) -> (&'static str, bool) {
-    if headers.contains_key(ONCE_HEADER) { (ONCE_HEADER, true) } else { (HEADER, false) }
-}
-
-fn short_hash(text: &str) -> u64 {
-    u64::from_be_bytes(*Sha256::digest(text).first_chunk().expect("SHA-256 has 32 bytes"))
-}
-
-fn parse(text: &str, is_own: bool) -> Option<(Sent, &str)> {
-    let (time, balancer, process, count) = match Vec::from_iter(text.split_whitespace())[..] {
-        [time, balancer, _] => (time, balancer, "", 0),
-        [time, balancer, _, process, count] => (time, balancer, process, count.parse().ok()?),
-        _ => return None,
-    };
-    // A client's date is not limited, so it must not count for a proxy of the same name.
-    let sender = short_hash(&[balancer, process].join(if is_own { " itself " } else { " " }));
-    let ms = match time.split_once('.') {
-        Some((seconds, ms)) if ms.len() == 3 => [seconds, ms].concat().parse(),
-        _ => time.parse(),
-    };
-    Some((Sent { ms: ms.ok()?, sender, count }, balancer))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::parse;
-
-    #[test]
-    fn a_clients_own_id_cannot_name_a_proxy_as_its_sender() {
-        let sender = |text, is_own| parse(text, is_own).unwrap().0.sender;
-        assert_eq!(sender("1 proxy a 7 1", false), sender("2 proxy b 7 2", false));
-        assert_ne!(sender("1 proxy a 7 1", false), sender("2 proxy b 7 2", true));
-    }
 }

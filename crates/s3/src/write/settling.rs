@@ -2,9 +2,9 @@
 
 use hyper::StatusCode;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{CALL_OFF_HEADER, Command, Error, Key, Present, Refusal, Service, Time};
+use shardwright_api::{CALL_OFF_HEADER, Command, Error, Key, Refusal, Service};
 
-use super::id::{self, Once};
+use super::id::Once;
 use super::writer::{Writer, is_remembered};
 use crate::limits::MAX_KEYS;
 use crate::reply::error::from_service;
@@ -14,21 +14,6 @@ use crate::reply::{
 use crate::request::Request;
 use crate::request::head::RESERVED;
 use crate::request::operation::Operation;
-
-/// A write can be called off for this long, though its signature has run out.
-const LATEST_CALL_OFF_MS: u64 = 24 * 3_600_000;
-
-/// If a request calls a write off, when that began. Its signature is judged as of then, since the write may have outlasted
-/// it. So whoever holds a URL that has expired can only refuse ids that it could have used before.
-pub fn began(request: &Request, now: Present) -> Option<Present> {
-    let headers = &request.head.headers;
-    let calls_off = headers.contains_key(CALL_OFF_HEADER)
-        && !request.reads()
-        && !["", RESERVED].contains(&request.bucket);
-    let ms = id::date_ms(headers).filter(|_| calls_off)?;
-    let age_ms = now.known().ok()?.latest_ms.checked_sub(ms)?;
-    (age_ms < LATEST_CALL_OFF_MS).then(|| Time { earliest_ms: ms, latest_ms: ms }.into())
-}
 
 /// Refuses a write whose id would not be honoured.
 pub fn check(operation: &Operation, request: &Request, once: Option<&Once>) -> S3Result<()> {
