@@ -85,6 +85,5 @@ The simulator's `an_encoders_small_writes_do_not_wait_for_other_buckets_batch_de
 - Bodies that come unasked filled a link, until they were [held back by TCP](narrow-windows.md).
 - **Disks that are all too slow.** With `--mbit 0 --device 3` and fresh keys, our client had 87 and 89% stored before, and 105 and 86% after; boto3 had 84%, and then 72 and 75%. With either build the rate can halve after 10 s.
   The disks' batches have then grown to a second, so some holders count as stragglers. In one run 76 packs took further layers, and 12 needed them. Further layers should enlarge a write's turn, and do not.
-- A bulk body that stalls [still books a whole pack](../bugs/availability/stalled-imports-book-the-link.md) of the inbound link.
 - The leader does not admit records itself, so the gateways' first batches of deletes all come together.
 - Only a fragment of an old value is dropped once its reader has gone. Values that are read while they are written are not paced.

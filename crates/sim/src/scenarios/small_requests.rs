@@ -167,32 +167,30 @@ fn small_puts_with_long_headers_keep_the_leaders_link_busy(gateways: usize) {
 /// Each has declared 30 MB, and sent 70 kB.
 #[test]
 fn stalled_imports_do_not_slow_another() {
-    super::expect_failure("stalled-imports-book-the-link", "beside stalled ones", || {
-        run_on_sizes(&[(3, 1)], behind(100), |cluster| async move {
-            prepare(&cluster, 0, 0).await;
-            let (cluster, node) = (&*cluster, &cluster.process(0).expect("it runs").1);
-            let (value, bulk) = (Value { seed: 1, size: 24_000_000 }, Some(WriteClass::Bulk));
-            let import = async || {
-                let (client, bytes) = (Client::default().with(Some("other"), None), value.bytes());
-                let mut upload = node.upload_as(client, Some(value.size), bulk).await?;
-                for piece in bytes.chunks(100_000) {
-                    upload.push(bytes.slice_ref(piece)).await?;
-                }
-                let (key, attributes) = (key(value), value.attributes());
-                upload.finish(Command::Put { key, attributes, condition: Condition::Always }).await
-            };
-            let alone = timed(cluster, import()).await.unwrap();
-            let stall = async |_| {
-                let mut upload = node.upload_as(Client::default(), Some(30_000_000), bulk).await?;
-                upload.push(Value { seed: 2, size: 70_000 }.bytes()).await?;
-                upload.on_stall().await.map(|_| upload)
-            };
-            let (_stalled, beside) = join(join_all((0..60).map(stall)), async {
-                cluster.sleep(Duration::from_secs(2)).await;
-                timed(cluster, import()).await.unwrap()
-            })
-            .await;
-            assert!(beside < 2 * alone, "it takes {beside:?} beside stalled ones, not {alone:?}");
-        });
+    run_on_sizes(&[(3, 1)], behind(100), |cluster| async move {
+        prepare(&cluster, 0, 0).await;
+        let (cluster, node) = (&*cluster, &cluster.process(0).expect("it runs").1);
+        let (value, bulk) = (Value { seed: 1, size: 24_000_000 }, Some(WriteClass::Bulk));
+        let import = async || {
+            let (client, bytes) = (Client::default().with(Some("other"), None), value.bytes());
+            let mut upload = node.upload_as(client, Some(value.size), bulk).await?;
+            for piece in bytes.chunks(100_000) {
+                upload.push(bytes.slice_ref(piece)).await?;
+            }
+            let (key, attributes) = (key(value), value.attributes());
+            upload.finish(Command::Put { key, attributes, condition: Condition::Always }).await
+        };
+        let alone = timed(cluster, import()).await.unwrap();
+        let stall = async |_| {
+            let mut upload = node.upload_as(Client::default(), Some(30_000_000), bulk).await?;
+            upload.push(Value { seed: 2, size: 70_000 }.bytes()).await?;
+            upload.on_stall().await.map(|_| upload)
+        };
+        let (_stalled, beside) = join(join_all((0..60).map(stall)), async {
+            cluster.sleep(Duration::from_secs(2)).await;
+            timed(cluster, import()).await.unwrap()
+        })
+        .await;
+        assert!(beside < 2 * alone, "it takes {beside:?} beside stalled ones, not {alone:?}");
     });
 }
