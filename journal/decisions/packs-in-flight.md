@@ -57,7 +57,7 @@ Most of that time was distance, which makes no byte dear. Cells are the median P
 
 Where the bursts fill the processors, the order loses what the cover gains, so the factor of eight stays. Neither `mix` nor 700 MB/s raised a level with the second row.
 A least price of 15 ms alone took a set with five servers down and six late to 3.5 times the bytes, in the rule's own test. Links are nearly full in an outage. So the least price is 15 ms times the shares' new size over their old, which is the old price at three times the bytes.
-The price by size is the next thing to try on separate machines.
+[The price by size](packs-by-size.md) is the next thing to try on separate machines.
 
 ## Thrift
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use shardwright_api::{Client, Command, Condition, Key, Result, Service, WriteClass};
+use shardwright_node::Settings;
 use test_case::test_case;
 
 use super::admission::put;
@@ -192,5 +193,39 @@ fn stalled_imports_do_not_slow_another() {
         })
         .await;
         assert!(beside < 2 * alone, "it takes {beside:?} beside stalled ones, not {alone:?}");
+    });
+}
+
+/// The large value's shares take the link for a third of a second. They delay an early and a late small one alike.
+#[test]
+fn a_small_put_does_not_wait_for_company_beside_a_slow_batch() {
+    super::expect_failure("small-puts-wait-for-slow-batches", "if it comes later", || {
+        run_on_sizes(&[(9, 2)], behind(50), |cluster| async move {
+            prepare(&cluster, 0, 0).await;
+            let cluster = &*cluster;
+            let pack_wait = Duration::from_millis(Settings::default().pack_wait_ms);
+            let put = |seed, size| {
+                let value = Value { seed, size };
+                timed(cluster, put_as(cluster, "encoder", key(value), value, None))
+            };
+            let median_after = async |delay: Duration, first_seed: u64| {
+                let mut times = Vec::new();
+                for seed in first_seed..first_seed + 15 {
+                    let (large, small) = join(put(100 + seed, 1_000_000), async {
+                        cluster.sleep(delay).await;
+                        put(seed, 100).await
+                    })
+                    .await;
+                    times.push(large.and(small).unwrap());
+                }
+                *times.select_nth_unstable(7).1
+            };
+            let late = median_after(pack_wait, 0).await;
+            let early = median_after(Duration::from_millis(1), 50).await;
+            assert!(
+                early < late + pack_wait / 2,
+                "it takes {early:?}, and {late:?} if it comes later"
+            );
+        });
     });
 }
