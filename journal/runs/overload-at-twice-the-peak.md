@@ -3,7 +3,7 @@
 `benchmarks/overload`, with five servers unless a row says otherwise. The aim is 90% of the peak over 20 s, no lost segment, no election, and being well once the backlog is done.
 
 **These are single runs, on four cores of a machine with three to five times as many runnable threads as cores.** So a difference of 10 points means little, and "three runs of three" is not shown.
-The builds had counters, and lacked the last changes to cached reads and empty values, unless a row is marked "final". The first two seconds fill the pipeline, which costs large values about 5 points.
+The builds had counters, and lacked the last changes to cached reads and empty values. The first two seconds fill the pipeline, which costs large values about 5 points.
 
 | kind | Mbit/s | insistent | boto3 | other misses |
 |---|---|---|---|---|
@@ -25,6 +25,17 @@ No other run lost a segment, and no server took over 310 MiB. Whole uncached rea
 
 **Being well again** was missed in nearly every run with insistent clients, and in half of those with boto3. Insistent clients repeat for 10 s, so their backlog takes 13 to 17 s of the 15 that are watched.
 With `--peak`, any request of over a second counts as unwell, which a value of 1 MB can take on these links.
+
+## With the last changes
+
+Insistent clients, a build for tests, and single runs. The clients' own want of processor time can decide a run, as the last two rows show.
+
+| kind | servers | cores | of the peak | before these changes |
+|---|---|---|---|---|
+| empty values, 20 Mbit/s | 25 | 16, quiet | 99; the slowest segment took 0.8 s | |
+| cached reads, 20 Mbit/s | 25 | 16, quiet | **86**; the slowest segment took 8.3 s, which was not traced | **67; 2 segments lost** |
+| cached reads, 50 Mbit/s | 5 | 7, crowded | **75** | |
+| cached reads and empty values at once | 5 each | 4, with about 20 other runnable threads | **19** and **6**; no segment lost, and no election | |
 
 ## Slow disks
 

@@ -22,7 +22,10 @@ With four copies, it began to drop packets in the same second in clusters that s
 
 The last two differ from the fix by no more than runs do, and leave a starved server without the line's protection, so they were not kept.
 
-**Wrong guesses.** [The shared disk](../tests/crowds-shared-a-disk.md) had been blamed for stalls that the clusters had together; it was the kernel's memory. The test's one thread of clients is also saturated at times if it must share its core, which lowers the counts further. That was not changed.
+**Wrong guesses.** [The shared disk](../tests/crowds-shared-a-disk.md) had been blamed for stalls that the clusters had together; it was the kernel's memory.
+
+**What is left.** The test's one thread of clients needs about a third of a core. In three runs of the fixed servers on crowded cores it got about an eighth, and waited for the rest of each second.
+Those runs failed, with 9 to 636 stored in a period. The test was not changed, so it needs cores that nothing else uses at its priority.
 
 **Cost.** While the line is behind, patient clients can get `SlowDown` after 3 s where they used to wait, and after 1 s if they send parts of one upload or appends at once.
 
