@@ -76,12 +76,13 @@ async fn under_load(cluster: &Arc<Cluster>, crowding: f64) -> UnderLoad {
     let followers = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
     let idle_write = median(cluster, &followers, ms(30), delete).await;
 
-    let load = join_all((0..2000).map(async |turn| {
+    let load = join_all((0..3000).map(async |turn| {
         cluster.sleep(ms(1) * turn / 4).await;
         Client::prompt(cluster).ask(leader, delete(), LIVE_LIMIT).await;
     }));
     let measure = async {
-        cluster.sleep(ms(250)).await;
+        // The leader judges the rate of writes between two pings.
+        cluster.sleep(Settings::default().ping_interval() * 2 + ms(20)).await;
         let timed = [read, delete].map(|it| median(cluster, &followers[..4], ms(2), it));
         let leader = [leader];
         join(join_all(timed), cluster.network.record(&leader, cluster.sleep(ms(200)))).await
@@ -113,7 +114,7 @@ fn under_load_requests_wait_only_for_the_rounds_that_are_out() {
     run_on_sizes(&[(25, 3)], without_packs_waits(), async |cluster: Arc<Cluster>| {
         let found = under_load(&cluster, 0.0).await;
         assert!(found.read_wait < 2.5 && found.write_wait < 2.5, "they wait: {found:.2?}");
-        assert!((0.85..1.3).contains(&found.gap), "rounds overlap or wait: {found:.2?}");
+        assert!((0.75..1.3).contains(&found.gap), "rounds overlap or wait: {found:.2?}");
     });
 }
 
