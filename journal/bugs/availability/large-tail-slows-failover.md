@@ -104,3 +104,9 @@ In a third, of another build, no voter lost contact. Each new leader's link was 
 
 We tried letting that test report one of its runs as this bug, if the trace showed the cause: 10 MB or more sent in the 20 s, and a voter that lost contact or a leader that handed over as slow (`514681b9`).
 An independent reading found that weaker, since it forgave a breach of promise 4, so it was undone.
+
+## One holder that wins
+
+That test missed its 20 s once in 200 seeds of a later build. On 1,600 seeds of `6a50a139` none did, 97% took under 2 s, and the slowest, `9:377`, took 19.5 s.
+There the only holder of the tail wins, and a wide quorum needs five copies of about 3 MB from its link of 1 MB/s. That is 15 s. It resigns after 10 s without a commit, and the election and a hand-over cost about 3 s more.
+So with the window opened to 4 MiB, the links alone can take most of the limit. It was not changed: a leader whose own link is the fault must resign, and cannot tell the two cases apart.
