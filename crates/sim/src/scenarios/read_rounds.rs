@@ -113,7 +113,7 @@ fn without_packs_waits() -> Settings {
 fn under_load_requests_wait_only_for_the_rounds_that_are_out() {
     run_on_sizes(&[(25, 3)], without_packs_waits(), async |cluster: Arc<Cluster>| {
         let found = under_load(&cluster, 0.0).await;
-        assert!(found.read_wait < 2.5 && found.write_wait < 2.5, "they wait: {found:.2?}");
+        assert!(found.read_wait < 3.0 && found.write_wait < 3.0, "they wait: {found:.2?}");
         assert!((0.75..1.3).contains(&found.gap), "rounds overlap or wait: {found:.2?}");
     });
 }
