@@ -309,12 +309,17 @@ async fn outlast_the_source(cluster: Arc<Cluster>) {
             let bytes = stop_receiver(&cluster, receiver);
             let released = "server: released a snapshot whose receiver has fallen silent";
             until(&cluster, || counted(released) == 1).await;
+            let keeping = "server: a pass of a snapshot keeps the tables of an earlier one";
+            let (kept_before, stored) = (counted(keeping), tables(&cluster, receiver));
             cluster.start(receiver);
             let deadline = cluster.world.now() + Duration::from_secs(60);
             let held = || progress(&cluster, receiver).map_or(0, |it| it.copied_bytes);
             until(&cluster, || held() > 0).await;
             // If it has kept nothing, that is the first table which it has been sent again.
-            let kept = held().saturating_sub(received_bytes(&cluster, receiver) as u64);
+            let keeps = counted(keeping);
+            let unchanged = tables(&cluster, receiver).into_iter().filter(|it| stored.contains(it));
+            let kept =
+                if keeps > kept_before { held().min(unchanged.map(|it| it.1).sum()) } else { 0 };
             // By then the source has deleted the tables that it no longer offers.
             until(&cluster, || counted(INSTALLS) == 1).await;
             let now = tables(&cluster, source);
