@@ -38,7 +38,7 @@ It does look like F crashes. But F crashes need only be served within 20 s, and 
 
 **Fix.** An election waits for every voter that has neither refused a connection nor been silent for 5 s, unless those who have answered share over F voters with every earlier quorum. On five that is any four voters; on 25 it is 24.
 Killed processes and one frozen leader of five or more would cost what they do now. A frozen leader of three, or two silent machines that include the leader, would stall writes for 5 s instead of 0.7 to 1.5 s. That breaks the limit of 2 s for live video.
-Twelve leaders that freeze in turn would take about 30 s, by estimate.
+Twelve leaders that freeze in turn would take about 30 s, by estimate. [A form with larger quorums](wider-quorums.md) was built later, and misses promise 4 too.
 
 **It is not worth that.** Two virtual machines must be snapshotted and resumed within 2 s with their TCP connections intact, so no byte between them and the third voter may have been acknowledged meanwhile. Only the model checker has shown it.
 List it as within the bound, or state that a voter which is late for an election's notice counts as faulty when several have been resumed.

@@ -8,7 +8,7 @@ It has not been shown with real servers. A paused process notices the pause, so 
 **Cause.** The old quorum and the new one share only voters that have forgotten.
 
 **Why it stays.** Those three have the same memory, disks and messages as if nothing had been written and the other two had died, when they must go on.
-[Waiting for the others at each such election](../../../docs/design/elections.md#a-voter-that-goes-back-with-its-memory) would only move the bound, and does not fit into promise 4. Nothing was built.
+[Waiting for the others at each such election](../../../docs/design/elections.md#a-voter-that-goes-back-with-its-memory) closes it, but breaks promise 4: [that was built](../../decisions/wider-quorums.md), and is kept as a patch.
 
 ## What any fix must pay
 
@@ -24,7 +24,7 @@ It can know that only if the write waited for it to be told, or for its lease of
 
 These figures are by arithmetic. On a set of five, 19 becomes 4, so the second design stalls for 5 s at the second frozen server.
 
-**So no design is free, but we have not proved that none keeps promise 4.** The second is the nearest. It lets five of 25 fail with no longer a stall than today's.
+**So no design is free, but we have not proved that none keeps promise 4.** The second seemed the nearest, and [building it](../../decisions/wider-quorums.md) showed the rest of this paragraph to be too hopeful. It lets five of 25 fail with no longer a stall than today's.
 It misses the 20 s only in the worst schedule, where a restart beside a hung disk has already taken 10 s and each new leader then freezes. To fit that too, the restart's wait would have to count as the 5 s, and each notice would have to overlap its election timeout, which leaves under a second to spare.
 It would also add a third to the messages of every round of reads, and with five down it would have one voter to spare. On machines that their hosts starve, that sets the latency of every request. We chose not to pay that for a loss which needs two virtual machines to go back together, within 2 s, with their connections intact.
 

@@ -16,7 +16,7 @@
 //! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`timed`],
 //! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`],
 //! [`late_holders`], [`resuming`], [`unnoticed`], [`later_selves`], [`left_out`],
-//! [`passed_over`], [`pieces`], [`polls`], [`rests`], [`sick_leaders`] and `flaws`.
+//! [`passed_over`], [`pieces`], [`polls`], [`rests`], [`sick_leaders`], [`frozen_leaders`] and `flaws`.
 //! `journal/decisions/model-checking.md` has the results, and says what the model leaves out.
 //!
 //! ```text
@@ -28,6 +28,7 @@
 mod disk;
 #[cfg(feature = "flaws")]
 mod flaws;
+mod frozen_leaders;
 mod late_holders;
 mod later_selves;
 mod left_out;

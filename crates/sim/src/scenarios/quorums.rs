@@ -1,9 +1,12 @@
 //! What ordinary failures cost, now that a bare majority must be named before it goes on, and what
 //! a deposed or resumed leader must not conclude from its quorum's old answers.
 
+use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select;
 use shardwright_api::{Command, Condition, Name};
 use shardwright_node::Settings;
 
@@ -93,6 +96,36 @@ fn a_short_freeze_of_the_survivors_is_a_short_outage_however_many_are_dead() {
             }
         });
     }
+}
+
+/// Up to six leaders of 25 are frozen in turn, as they win. Six other voters freeze along with each, and wake
+/// just before they would count as absent.
+#[test]
+fn leaders_that_freeze_along_with_six_voters_that_come_back_end_in_time() {
+    run_on_sizes(&[(25, 1)], Settings::default(), async |cluster: Arc<Cluster>| {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let first = cluster.leader().expect("a cluster that has recovered has a leader");
+        let companions = Vec::from_iter((1..=6).map(|it| (first + 4 * it) % 25));
+        let mut running = Vec::from_iter(cluster.ids().filter(|id| !companions.contains(id)));
+        // It ends early if the gateway wins, or if a leader commits before it is frozen.
+        let gateway = (first + 23) % 25;
+        running.retain(|&id| id != gateway);
+        let away = cluster.settings.silence_limit() * 9 / 10;
+        let freeze = async {
+            for _ in 0..6 {
+                let winner = || running.iter().position(|&id| cluster.leads(id));
+                let back_at = cluster.world.now() + away;
+                until(&cluster, || winner().is_some() || cluster.world.now() >= back_at).await;
+                set_frozen(&cluster, &companions, false);
+                until(&cluster, || winner().is_some()).await;
+                let leader = running.remove(winner().expect("a leader"));
+                set_frozen(&cluster, &[&[leader], &companions[..]].concat(), true);
+            }
+            pending::<()>().await;
+        };
+        select(pin!(freeze), pin!(assert_writes_in_time(&cluster, gateway, "six leaders"))).await;
+    });
 }
 
 /// A vote takes two syncs, which here outlast the election timeout.
