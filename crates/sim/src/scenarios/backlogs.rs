@@ -9,6 +9,7 @@ use shardwright_node::Settings;
 
 use super::catching_up::{archive, position};
 use super::lasting::{end_disk_stalls, play_from_level, run_on_sizes};
+use super::quorums::set_frozen;
 use super::slow_failovers::delete_at_once;
 use super::upgrades::{install, raise};
 use super::{until, wipe};
@@ -238,5 +239,59 @@ fn a_follower_on_a_slow_link_does_not_hold_back_the_one_that_a_majority_needs() 
         check::serves(&cluster, &[leader, sound]).await;
         let took = cluster.world.now() - began;
         assert!(took < MAJORITY_LIMIT / 2, "they have served after {took:?}");
+    });
+}
+
+/// Three of seven have missed 35 MB each, and return just as the leader dies. Returns those three, and the
+/// three that have stayed.
+async fn return_three_as_one_dies(cluster: &Arc<Cluster>) -> (Vec<usize>, Vec<usize>) {
+    end_disk_stalls(cluster);
+    check::recovers(cluster).await;
+    let mut stayed = Vec::from_iter(cluster.ids());
+    let returned = stayed.split_off(cluster.shape.threshold());
+    returned.iter().for_each(|&id| cluster.stop(id, End::Kill));
+    check::serves(cluster, &[0]).await;
+    lengthen_log(cluster, 500, 70).await;
+    let leader = cluster.leader().expect("a leader");
+    stayed.retain(|&id| id != leader);
+    cluster.network.limit_links(100_000_000 / 8);
+    cluster.stop(leader, End::Kill);
+    returned.iter().for_each(|&id| cluster.start(id));
+    (returned, stayed)
+}
+
+fn last_index(cluster: &Cluster, id: usize) -> u64 {
+    cluster.last_entry(id).map_or(0, |(_, index)| index)
+}
+
+#[test]
+fn a_majority_waits_only_for_those_of_a_returned_zone_that_it_needs() {
+    run_on_sizes(&[(7, 2)], small_memory(), async |cluster: Arc<Cluster>| {
+        let (returned, stayed) = return_three_as_one_dies(&cluster).await;
+        let began = cluster.world.now();
+        check::writes_within(&cluster, &stayed[..1], MAJORITY_LIMIT).await;
+        let end = last_index(&cluster, stayed[0]);
+        let lacking =
+            Vec::from_iter(returned.iter().map(|&id| end - end.min(last_index(&cluster, id))));
+        println!("served after {:?}, and they lack {lacking:?}", cluster.world.now() - began);
+        assert!(lacking.iter().sum::<u64>() > 250, "they lack only {lacking:?}: all have been fed");
+    });
+}
+
+/// The one that is furthest ahead freezes, and the next one's link slows down.
+#[test]
+fn returned_voters_that_are_ahead_and_then_fail_keep_no_other_waiting() {
+    run_on_sizes(&[(7, 2)], small_memory(), async |cluster: Arc<Cluster>| {
+        let (mut returned, stayed) = return_three_as_one_dies(&cluster).await;
+        let end = last_index(&cluster, stayed[0]);
+        while returned.iter().all(|&id| last_index(&cluster, id) + 250 < end) {
+            cluster.sleep(Duration::from_millis(200)).await;
+        }
+        returned.sort_by_cached_key(|&id| last_index(&cluster, id));
+        set_frozen(&cluster, &returned[2..], true);
+        cluster.network.throttle(&one_way(&stayed, &returned[1..2]), 1_000_000 / 8);
+        let began = cluster.world.now();
+        check::writes_within(&cluster, &stayed[..1], MAJORITY_LIMIT).await;
+        println!("served after {:?}", cluster.world.now() - began);
     });
 }

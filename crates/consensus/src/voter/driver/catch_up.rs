@@ -12,12 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
-use shardwright_core::model::membership::RaftId;
+use shardwright_core::model::membership::{RaftId, server_of};
 use shardwright_core::voting::raft::RaftView;
 use shardwright_env::Moment;
 use shardwright_store::StoreError;
 use shardwright_store::archive::Bookmark;
 
+use super::race::{self, Pace};
 use super::rationing::Rationing;
 use crate::voter::event::{Event, Page};
 use crate::voter::library::{APPEND_BYTES, RaftNode};
@@ -49,6 +50,7 @@ struct Feed {
     /// The last index of each page in flight, and when the latest was sent.
     in_flight: VecDeque<u64>,
     sent_at: Moment,
+    pace: Pace,
 }
 
 impl Feeder {
@@ -69,9 +71,19 @@ impl Feeder {
         }
         let log_bytes = shared.disk_budget.limits().log_bytes;
         let most_pages = (log_bytes / LOG_PART_IN_FLIGHT / page_bytes(shared).max(1)) as usize;
+        let now = shared.context.env.now();
+        let resting = self.resting(shared, raft, windows);
         for peer in raft.replicas().filter(|peer| peer.id != raft.id() && is_fed(peer.id)) {
             let feed = self.feeds.entry(peer.id).or_default();
+            let acknowledged = feed.in_flight.iter().filter(|&&last| last <= peer.matched).count();
             feed.in_flight.retain(|&last| peer.matched < last && last < peer.next);
+            feed.pace.run(now, acknowledged, most_pages.max(PAGES_IN_FLIGHT));
+            if resting.contains(&peer.id) {
+                if feed.in_flight.is_empty() {
+                    feed.pace.rest(now);
+                }
+                continue;
+            }
             let has_room = feed.in_flight.len() < PAGES_IN_FLIGHT
                 || feed.in_flight.len() < most_pages && windows.flights_to(peer.id) <= 1
                 || shared.context.env.since(feed.sent_at) >= RESEND_WAIT;
@@ -80,6 +92,24 @@ impl Feeder {
                 read_page(shared, log, peer.id, peer.next, feed.bookmark);
             }
         }
+    }
+
+    /// The followers that must leave the leader to those who will give it a majority [sooner](race).
+    fn resting(&self, shared: &Shared, raft: &RaftNode, windows: &Rationing) -> Vec<RaftId> {
+        if raft.has_committed_in_term() {
+            return Vec::new();
+        }
+        let now = shared.context.env.now();
+        let times = raft.replicas().filter_map(|peer| {
+            let lacking = raft.last_index().saturating_sub(peer.matched);
+            Some((self.feeds.get(&peer.id)?.pace.time_for(now, lacking)?, peer.id))
+        });
+        // A wide quorum needs one more, but a leader stands again if only a majority keeps up.
+        let size = shared.context.identity.shape.threshold();
+        let done = raft.replicas().filter(|peer| peer.matched >= windows.inherited()).count();
+        let mut resting = race::resting(times, size.saturating_sub(done));
+        resting.retain(|&id| !raft.quorum().names(server_of(id)));
+        resting
     }
 
     /// Has Raft send a page, if its follower still needs it. Returns the entry that could not be

@@ -16,6 +16,7 @@ mod overruling;
 mod persistence;
 mod polling;
 mod quorum;
+mod race;
 mod rationing;
 mod recovery;
 mod retention;

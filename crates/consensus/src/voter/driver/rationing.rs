@@ -125,6 +125,11 @@ impl Rationing {
         }
     }
 
+    /// The end of this leader's log as it took office.
+    pub(super) fn inherited(&self) -> u64 {
+        self.inherited
+    }
+
     pub(super) fn is_in_use(&self) -> bool {
         self.windows.values().any(|window| !window.flights.is_empty())
     }
