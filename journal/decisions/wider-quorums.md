@@ -40,7 +40,7 @@ These are the seconds until a commit, in the timed runs of `frozen_leaders.rs`. 
 | that restart, and then five, each with six that are back after 4.5 s | 15.7 | 35.6 | 34.1 |
 
 We had expected the miss only after a restart, and by little. The third row needs no restart, and its wait is the very one that makes the design safe.
-The simulator agrees: with the patch, `leaders_that_freeze_along_with_six_voters_that_come_back_end_in_time` takes no write for 20 s. Today it takes one after 1.2 s, having frozen three leaders. The simulator's restart with eleven paused leaders passed with the patch, in its one seed.
+The simulator agrees: with the patch, `leaders_that_freeze_along_with_six_voters_that_come_back_end_in_time` takes no write for 20 s. Today it takes one after 1.2 to 4.4 s, in ten runs. The simulator's restart with eleven paused leaders passed with the patch, in its one seed.
 
 ## What it would cost
 
