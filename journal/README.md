@@ -40,6 +40,7 @@ In this order, they explain why the system is as it is.
 - [A bookmark that is ahead of its log](decisions/outdated-logs.md)
 - [Which known issues really lie beyond the fault bound](decisions/beyond-the-fault-bound.md)
 - [Catching up in time for a majority](decisions/catching-up-in-time.md)
+- [Quorums of 19 of 25, built and not kept](decisions/wider-quorums.md)
 
 ### Latency and throughput
 
@@ -60,6 +61,8 @@ In this order, they explain why the system is as it is.
 - [The paths beside the main job](decisions/side-paths.md)
 - [Rounds by what is in flight](decisions/rounds-in-flight.md)
 - [A PUT's waits before its cover](decisions/packs-in-flight.md)
+- [The tail of the largest segments](decisions/largest-segments.md)
+- [Packs that follow their size and the processors' use](decisions/packs-by-size.md)
 
 ### Overload
 
@@ -73,6 +76,7 @@ In this order, they explain why the system is as it is.
 - [Refusing requests when cut off](decisions/isolation.md)
 - [Work that escaped admission](decisions/escaped-work.md)
 - [One rule for admission](decisions/permits.md)
+- [Holding unasked bodies back with TCP's window](decisions/narrow-windows.md)
 
 ### Disk space and repair
 
@@ -360,6 +364,13 @@ the [known issues](../docs/known-issues.md).
 - [A recovery destroyed the backlog of a voter that it did not go on from](bugs/data-loss/recovery-drops-a-backlog.md)
 - [An upload that has left the spool waits for an attempt that has ended](bugs/data-loss/left-upload-waits-for-a-dead-attempt.md)
 - [An old copy passes for a drive whose number has no record](bugs/data-loss/old-copy-of-an-unrecorded-drive.md)
+- [At a front that has stood still, an earlier write undoes a copy or a batch of deletes](bugs/data-loss/copy-and-put-cross-at-a-front.md)
+- [A copy behind a 503 on its connection undoes a later put](bugs/data-loss/copy-waits-outside-the-order.md)
+- [A flood of empty values with long keys deposed leaders on slow links](bugs/data-loss/empty-puts-depose-leaders.md)
+- [An upload that has outlasted its URL cannot be called off, and undoes a later put](bugs/data-loss/expired-url-cannot-be-called-off.md)
+- [A server that was short of processor time served clients that had left](bugs/data-loss/line-serves-the-dead.md)
+- [The machine's note is not written if shared memory is full](bugs/data-loss/note-needs-shared-memory.md)
+- [A put that waits in a busy front's line undoes its key's later put](bugs/data-loss/put-in-line-undoes-a-later-one.md)
 
 ### Backups and disaster recovery
 
@@ -567,6 +578,8 @@ the [known issues](../docs/known-issues.md).
 - [Values that no client had replaced stayed out of a restore, with exit status 0](bugs/backups/left-out-values-pass-for-replaced.md)
 - [A restore read the backup once for each version of a key](bugs/backups/restore-reads-the-backup-again.md)
 - [An unfinished restore of one bucket stopped the backups of all](bugs/backups/unfinished-part-stops-backups.md)
+- [A whole restore undoes a delete that followed a killed stage](bugs/backups/delete-after-a-killed-stage.md)
+- [The last stage of a restore brings back a deleted bucket](bugs/backups/deleted-bucket-returns-after-a-stage.md)
 
 ### Wrong answers
 
@@ -786,6 +799,8 @@ the [known issues](../docs/known-issues.md).
 - [One customer's refused requests for tokens held up everybody's writes](bugs/security/refused-tokens-stall-all-writes.md)
 - [With a copy of an earlier release's head, `--overwrite` revokes newer keys](bugs/security/copied-head-revokes-newer-keys.md)
 - [A restore brings back a credential that was revoked after the newest head](bugs/security/revocation-after-the-newest-head.md)
+- [The last stage of a restore gives one customer's objects to another](bugs/security/later-stage-fills-a-customers-bucket.md)
+- [A mirror with its state intact joins two owners](bugs/security/mirror-forgets-whose-copy-it-is.md)
 
 ### Hangs, and repair that does not end
 
@@ -964,9 +979,15 @@ the [known issues](../docs/known-issues.md).
 - [An empty disk beside a voter with a backlog stopped every put](bugs/availability/empty-disk-beside-a-backlog.md)
 - [A voter that had missed the raise to level 14 kept no backlog](bugs/availability/missed-raise-stalls-the-majority.md)
 - [A restarted survivor of a set with no majority knew no time](bugs/availability/survivor-knows-no-time.md)
-- [Stalled imports book the inbound link](bugs/availability/stalled-imports-book-the-link.md) (open)
+- [Stalled imports booked the inbound link](bugs/availability/stalled-imports-book-the-link.md)
 - [A leader stood again for a follower that had just stalled](bugs/availability/renewal-for-a-stalled-follower.md)
 - [Long downloads on a full link get their credential's other reads refused](bugs/availability/long-downloads-shut-out-reads.md)
+- [An idle server refused a burst of old values](bugs/availability/burst-of-old-values-is-refused.md)
+- [An election soon after a long inquiry took 11 s more](bugs/availability/election-after-a-long-inquiry.md)
+- [A leader that needed one returned voter fed nine at once](bugs/availability/leader-feeds-a-whole-zone.md)
+- [Small puts with long headers left the leader's link idle](bugs/availability/long-records-leave-the-link-idle.md)
+- [A small put waits 60 ms for company beside a slow batch](bugs/availability/small-puts-wait-for-slow-batches.md) (open)
+- [A subscriber behind a slow link never got a large reply](bugs/availability/subscriber-throws-late-replies-away.md)
 
 ### Live video
 
@@ -1037,6 +1058,12 @@ the [known issues](../docs/known-issues.md).
 - [Subtitles from a file put joined periods far ahead of the clock](bugs/live-video/early-subtitles-delay-a-period.md)
 - [Two fronts with one host name refuse each other's playlists](bugs/live-video/fronts-share-a-name.md)
 - [`join` published an earlier run's segment in place of one whose upload had failed](bugs/live-video/join-publishes-an-earlier-run.md)
+- [After a restart in an outage, `join` and `clip` published the next run's video](bugs/live-video/backlog-passes-its-playlists.md)
+- [A clip that ended with a late segment was published without it](bugs/live-video/clip-leaves-out-a-late-segment.md)
+- [One lost segment stopped its track of a joined manifest for good](bugs/live-video/dash-track-stands-still.md)
+- [A growing clip stopped at a segment that was stored](bugs/live-video/growing-clip-stops-at-a-stored-segment.md)
+- [`join` dropped the end of a run, and a backlog that two encoders had stored](bugs/live-video/join-drops-the-end-of-a-run.md)
+- [After an outage, a front stores a restarted encoder's files before the playlists of its last run](bugs/live-video/later-run-passes-earlier-playlists.md)
 
 ### Tests that failed by chance
 
@@ -1076,6 +1103,9 @@ the [known issues](../docs/known-issues.md).
 - Earlier versions: [the baseline](runs/baseline.md), commit `d21590e`, and [the versions up to `80c4248`](runs/earlier-figures.md)
 - [What the first fixes of level 14 cost the main job](runs/cost-of-level-14.md)
 - [What shorter waits gain on one machine, and cost](runs/waiting-less.md)
+- [Twice the peak, behind slow links and disks](runs/overload-at-twice-the-peak.md)
+- [Separate machines, with shorter waits](runs/separate-machines-at-level-14.md)
+- [Where the processor time of the shorter waits went](runs/where-the-processors-went.md)
 
 ### Compatibility
 
@@ -1093,3 +1123,6 @@ the [known issues](../docs/known-issues.md).
 - [Trying to break the last changes of level 13](runs/breaking-the-last-changes.md)
 - [Searching for bugs, before and after the first fixes of level 14](runs/searching-level-14.md)
 - [Searching for bugs, before and after the permits, the front's state machine and the fold](runs/searching-the-redesigns.md)
+- [Promise 4 when a zone returns just as four more fail](runs/a-needed-zone.md)
+- [The closing checks of `join`, `record` and `clip`](runs/closing-the-followers.md)
+- [The main job, with everything going wrong at once](runs/ordeal.md)
