@@ -24,8 +24,10 @@ The last two differ from the fix by no more than runs do, and leave a starved se
 
 **Wrong guesses.** [The shared disk](../tests/crowds-shared-a-disk.md) had been blamed for stalls that the clusters had together; it was the kernel's memory.
 
-**What is left.** The test's one thread of clients needs about a third of a core. In three runs of the fixed servers on crowded cores it got about an eighth, and waited for the rest of each second.
-Those runs failed, with 9 to 636 stored in a period. The test was not changed, so it needs cores that nothing else uses at its priority.
+With the kernel's short queue too, and cores that were nearly free, the test with a stall stored 1,766, 1,870, 1,705 and 1,582, and then 1,463, 1,546, 1,372 and 1,163. The one without stored 410, 1,060, 1,218 and 415, where it demands 307.
+
+**What is left.** That last margin is thin, and was not traced. And the test's one thread of clients needs up to a third of a core. Six runs of the fixed servers on crowded cores failed, with as few as 9 stored in a period.
+In the five that we looked at, that thread was running or waiting for a core throughout the failing periods. The test was not changed, so it needs cores that nothing else uses at its priority.
 
 **Cost.** While the line is behind, patient clients can get `SlowDown` after 3 s where they used to wait, and after 1 s if they send parts of one upload or appends at once.
 
