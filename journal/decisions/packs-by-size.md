@@ -84,12 +84,11 @@ Under `mix`, the runs below put it at about 1.1 ms of processor time, or 45 µs 
 
 ## Why it is not in
 
-Of 124 scenarios that bear on writes, three failed with the patch. Further seeds show that this is no mere shift of seeds. The causes were not traced.
+Of 124 scenarios that bear on writes, two failed only with the patch. Further seeds show that this is no mere shift of seeds. The causes were not traced.
 
 | scenario | how it failed | seeds that fail without the patch | with it | with only its rules for batches |
 |---|---|---|---|---|
 | `a_crowd_is_served_again_soon_after_all_disks_have_stalled` | Too little was stored after the stall. | 0 of 20 | 3 | 2 |
 | `writes_do_not_count_on_restarted_servers_that_have_yet_to_retract` | A cover counted on a server whose position was still behind. | 0 of 20 | 2 | 1 |
-| `on_full_processors_a_leader_begins_fewer_rounds` | Rounds were too close together. | 0 of 16 | 3 | |
 
 We suspect the bound in the first: when only the disks are slow, orders can stay quick, and so packs get smaller just when they should grow.
