@@ -59,9 +59,11 @@ At twice the peak of 256 clients, `front-limit --server` gave 14% without the li
 
 ## A short queue in the kernel
 
+**It was taken out again, and is [a patch](../patches/short-kernel-queue.patch).** A model that tested it found that it loses writes. With any round trip, a full queue drops a handshake's last packet, and the request behind it. The client gives up, and its kernel delivers the request later, as a fresh one. That undid 5 to 61 of 150 later puts. By reading, a full queue of 4,096 can do the same.
+
 On quiet cores, at twice the peak, a front served 8%, and 2% with HTTPS, and was not well 20 s later. The kernel's queue of 4,096 was full, and is served in its own order. So each connection had waited about as long as its client's 2 s.
 
-Now a queue in which connections have waited 250 ms, for 250 ms, is cut to 64 until the port has been prompt for a second (`transport/queue.rs`). The kernel then drops the others' SYNs, which costs nothing, and those that get in are fresh. A pause leaves it long, and so do encoders on that port.
+With the patch, a queue in which connections have waited 250 ms, for 250 ms, is cut to 64 until the port has been prompt for a second. The kernel then drops the others' SYNs, which costs nothing, and those that get in are fresh. A pause leaves it long, and so do encoders on that port.
 
 **Much of that collapse was the benchmark's,** which we saw only afterwards. Its sleeps gave the front between 8 and 27% of a core, and with the larger shares the crowd ran out of sockets. It now charges what was used. It also takes the peak with 32 and with 256 clients, once they have connected.
 
@@ -80,5 +82,5 @@ Each run below had four quiet cores, and eight ffmpegs on their own port. A cell
 | three times | 66, 20 | 82, 14 |
 | four times | 88, 14 | 99, 11 |
 
-So up to twice the peak, three runs of three serve 90% and are well within 10 s, with nothing to spare. They cannot be well much sooner, since the flood's last requests go on trying for 8 to 10 s. The short queue mostly shortens the recovery.
+Without it a front serves 90% up to twice its peak, but can take 16 s to be well. With it, three runs of three serve 90% and are well within 10 s, with nothing to spare. They cannot be well much sooner, since the flood's last requests go on trying for 8 to 10 s. The short queue mostly shortens the recovery.
 Over 100% means that the peak was taken too low, or that a busier front does more in a turn.

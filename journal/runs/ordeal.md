@@ -11,4 +11,4 @@ Chromium plays one stream with hls.js, through a second front. Everything shared
 | 398 | 92% | 28,511 | 14,441 | 0 | 0 | the same |
 | 424 | 98% | 28,941 | 14,907 | 0 | 0 | the same |
 
-The peak is low and uneven on such a machine, so the percents say little. The run does not measure how long the picture stood still.
+These runs had [a short queue in the kernel](../decisions/line-at-a-front.md#a-short-queue-in-the-kernel), which has been taken out since. The peak is low and uneven on such a machine, so the percents say little. The run does not measure how long the picture stood still.

@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout};
 use crate::credentials;
 use crate::gateway::{self, Awaited, Gateway, WRITE_BYTES, invalid, ready};
 use crate::http1;
-use crate::order::Predecessors;
+use crate::order::{CameAt, Predecessors};
 use crate::presence::Presence;
 use crate::recording::{Terms, record};
 use crate::reply::Reply;
@@ -322,6 +322,9 @@ impl Conversation<'_> {
                 )
                 .await;
             let (turn, must_be_last) = (placed.turn, placed.must_be_last.is_some());
+            if let Some(at) = placed.age.and_then(|age| Instant::now().checked_sub(age)) {
+                parts.extensions.insert(CameAt(at));
+            }
             terms.is_overtaken = placed.is_overtaken;
             let was_in_time = gateway.challenges.was_in_time(&parts, link.client_address());
             let refusal = async move {

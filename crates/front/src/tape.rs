@@ -56,6 +56,7 @@ struct State {
     /// Without a room, pieces are dropped once this has played them.
     player: Weak<AtomicUsize>,
     moved_at: Instant,
+    came_at: Instant,
     /// When it began, or was last held back.
     free_since: Instant,
     has_begun: bool,
@@ -145,6 +146,7 @@ impl Recorder {
             dropped: 0,
             player: Weak::new(),
             moved_at: Instant::now(),
+            came_at: Instant::now(),
             free_since: Instant::now(),
             has_begun: false,
             is_held_back: false,
@@ -463,6 +465,15 @@ impl Tape {
             }
             _ => Reply::cut_short(),
         }
+    }
+
+    pub fn note_came_at(&self, at: Instant) {
+        self.0.lock().came_at = at;
+    }
+
+    /// When its head reached the kernel.
+    pub fn came_at(&self) -> Instant {
+        self.0.lock().came_at
     }
 
     pub fn note_placed(&self) {

@@ -6,8 +6,8 @@
 
 **Cause.** A call-off repeats the write's head, so its signature had expired too. The servers refused it, and the front freed the key with a copy still in doubt.
 
-**Fix.** For a day, a server judges a call-off's signature as of the date in its id. The front cannot hold the key in its place, since a frozen server may carry a write out at any time.
+**Fix.** For a day, a server judges a call-off's signature as of five minutes before the date in its id. A first fix took the date itself, and a tester showed that it failed with a front whose clock was 10 s ahead. The front cannot hold the key in its place, since a frozen server may carry a write out at any time.
 
-**Cost.** For a day, whoever holds an expired URL can have the log refuse ids of that object that are dated before the expiry. It can read and change nothing. The servers must have been upgraded. A write whose token or temporary key has ended still cannot be called off.
+**Cost.** For a day, whoever holds an expired URL can have the log refuse ids of that object that it could have used before. It can read and change nothing. The servers must have been upgraded. A write whose token or temporary key has ended still cannot be called off.
 
 **Test.** `an_upload_that_has_outlasted_its_url_is_called_off_and_the_url_allows_nothing_else`.

@@ -8,6 +8,8 @@
 
 **Fix.** A file counts as *replacing* another if an HLS playlist that came over a second earlier still waits, and names it. It follows all earlier playlists that name it, and so does a delete. No playlist that came before it waits for it, or for anything later, so there is no cycle (`order/replacing.rs`).
 
+A tester showed that the first fix missed a frozen front and a full spool. The times are now the kernel's, and a delete needs no second, and also follows a playlist that the spool holds back. A put still passes such a playlist.
+
 We did not make every segment wait for older playlists. A drain would then take two writes in turn for each segment, and behind a slow link would never end.
 
 **Cost.** A playlist that has waited for a second is parsed once. A first upload that comes over a second after a playlist that names it, while that still waits, is stored after it. A DASH manifest has templates, and holds up no file.

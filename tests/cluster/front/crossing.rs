@@ -143,10 +143,22 @@ async fn a_put_that_was_given_up_in_a_fronts_line_does_not_undo_a_later_one() {
 #[tokio::test]
 async fn an_encoder_that_is_restarted_in_an_outage_replaces_no_file_before_the_playlists_that_name_it()
  {
+    restart_an_encoder(false).await
+}
+
+#[tokio::test]
+async fn nor_does_one_that_is_restarted_while_its_front_is_frozen() {
+    restart_an_encoder(true).await
+}
+
+async fn restart_an_encoder(is_frozen: bool) {
     let mut origin = Origin::new("").await;
     drop(origin.send(&origin.put("proof", b"")).await);
     origin.front.until("stored_writes", 1).await;
     origin.cluster.kill(&[1, 2]);
+    if is_frozen {
+        origin.front.process.pause();
+    }
     // A file's size tells its run.
     for run in 1..=2 {
         for number in 0..5 {
@@ -154,9 +166,10 @@ async fn an_encoder_that_is_restarted_in_an_outage_replaces_no_file_before_the_p
             drop(origin.send(&origin.put(&format!("{number}.ts"), &vec![0; run])).await);
             drop(origin.send(&origin.put("index.m3u8", playlist.as_bytes())).await);
         }
-        origin.front.until("spooled_writes", 10 * run).await;
         sleep(Duration::from_millis(1100)).await;
     }
+    origin.front.process.signal(Signal::CONT);
+    origin.front.until("spooled_writes", 20).await;
     origin.cluster.start(&[1, 2]);
     origin.front.until("stored_writes", 21).await;
     let log = origin.logged().await;

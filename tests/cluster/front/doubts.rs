@@ -136,10 +136,13 @@ async fn an_upload_that_has_outlasted_its_url_is_called_off_and_the_url_allows_n
     end.arrive().await;
     assert_eq!(origin.stored("key").await.unwrap(), "later");
 
-    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis();
-    let put = Request::new("PUT", &url).header(&format!("{CALL_OFF_HEADER}: true"));
-    let (status, why) = put.header(&format!("shardwright-write-id: {now_ms} proxy 1")).send().await;
-    assert!(status == 403 && why.contains("expired"), "{why}");
+    // A front's clock may be five minutes ahead, so only an id that the URL could never have had is refused.
+    for (lead_ms, wanted) in [(10_000, 204), (400_000, 403)] {
+        let id = format!("{} proxy 1", UNIX_EPOCH.elapsed().unwrap().as_millis() + lead_ms);
+        let put = Request::new("PUT", &url).header(&format!("{CALL_OFF_HEADER}: true"));
+        assert_eq!(put.header(&format!("shardwright-write-id: {id}")).send().await.0, wanted);
+    }
+    assert_eq!(Request::new("PUT", &url).send().await.0, 403);
 }
 
 /// Each of the two fits only the spool's reserve.

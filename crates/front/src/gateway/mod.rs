@@ -24,7 +24,7 @@ use crate::delivery::Delivery;
 use crate::download;
 use crate::facts::Repeat;
 use crate::metrics::Metrics;
-use crate::order::{Order, Predecessors, SILENCE_PERIOD};
+use crate::order::{CameAt, Order, Predecessors, SILENCE_PERIOD};
 use crate::reply::{Pieces, Reply};
 use crate::servers::Servers;
 use crate::spool::Spool;
@@ -167,6 +167,7 @@ impl Gateway {
         let room = scope.is_none().then(|| self.spool.room(is_playlist(&write.path)));
         let recorder = Recorder::new(room);
         let tape = recorder.tape().clone();
+        head.extensions.get().inspect(|&&CameAt(at)| tape.note_came_at(at));
         let is_checkable = scope.is_none() && credentials::is_checkable(&head);
         let signer = head.extensions.get().filter(|_| !matches!(scope, Some(Scope::Key { .. })));
         let place =

@@ -47,6 +47,10 @@ const MAX_SEARCHED: usize = 1024;
 /// A credential's hash, a path, and a count that rises in the order of arrival.
 type Name = ([u8; 32], String, u64);
 
+/// When a request reached the kernel.
+#[derive(Clone, Copy)]
+pub struct CameAt(pub Instant);
+
 /// The writes that are not settled.
 #[derive(Default)]
 pub struct Order {
@@ -101,7 +105,8 @@ pub struct Place {
     /// The idle writes of its key that it has passed.
     passed: Mutex<Vec<Tape>>,
     may_pass: bool,
-    is_replacing: bool,
+    may_replace: bool,
+    is_delete: bool,
     is_stored: bool,
 }
 
@@ -125,8 +130,10 @@ impl Order {
         let entered_at = Instant::now();
         tape.note_placed();
         // Whoever signs a write sees its answer, and so orders the next one itself.
-        let is_replacing =
-            is_checkable && signer.is_none() && !write.names_version && self.note_put(&name, tape);
+        let may_replace = is_checkable
+            && signer.is_none()
+            && !write.names_version
+            && self.note_put(&name, tape, write.is_delete);
         let entry = Entry {
             tape: tape.clone(),
             entered_at,
@@ -147,20 +154,25 @@ impl Order {
             on_connection,
             passed: Mutex::default(),
             may_pass: !write.names_version,
-            is_replacing,
+            may_replace,
+            is_delete: write.is_delete,
             is_stored: false,
         }
     }
 
-    /// Says whether it is [`replacing`] a file. One that follows an unfinished write of its key is that one's repeat.
-    fn note_put(&self, name: &Name, tape: &Tape) -> bool {
+    /// Says whether it may be [`replacing`] a file. A put that follows an unfinished write of its key is that one's repeat.
+    fn note_put(&self, name: &Name, tape: &Tape, is_delete: bool) -> bool {
         if is_playlist(&name.1) {
             self.replacing.lock().add_playlist(name, tape);
             return false;
         }
         let first = (name.0, name.1.clone(), 0);
-        let is_repeat = self.writes.lock().range(&first..name).any(|(_, it)| !it.tape.is_whole());
-        !is_repeat && self.replacing.lock().add_file(name)
+        let is_repeat =
+            !is_delete && self.writes.lock().range(&first..name).any(|(_, it)| !it.tape.is_whole());
+        if !is_repeat {
+            self.replacing.lock().add_file(name, (tape, is_delete));
+        }
+        !is_repeat
     }
 
     pub async fn await_earlier_in(&self, scope: &Scope, turn: Turn, own: Option<&Place>) {
@@ -303,7 +315,10 @@ impl Place {
     }
 
     fn replaced_files_playlist(&self) -> Option<Tape> {
-        self.is_replacing.then(|| self.order.replacing.lock().one_that_names(&self.name))?
+        // It is judged again, since the earlier playlists may not have been read when it came.
+        let mut replacing = self.may_replace.then(|| self.order.replacing.lock())?;
+        let is_replacing = replacing.add_file(&self.name, (&self.tape, self.is_delete));
+        is_replacing.then(|| replacing.one_that_names(&self.name, self.is_delete))?
     }
 
     async fn await_neighbour(&self, neighbour: &Neighbour) {

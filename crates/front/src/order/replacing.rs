@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use shardwright_s3::proxying::whole_files;
-use tokio::time::Instant;
 
 use super::{Name, TOGETHER, directory_of, hash};
 use crate::tape::Tape;
@@ -23,22 +22,22 @@ pub struct Replacing {
 
 struct Version {
     tape: Tape,
-    entered_at: Instant,
     /// The hashes of the files that it names, in order. Only a playlist that has had to wait is ever read.
     named: OnceLock<Vec<u64>>,
 }
 
 impl Replacing {
     pub fn add_playlist(&mut self, name: &Name, tape: &Tape) {
-        let (tape, entered_at, named) = (tape.clone(), Instant::now(), OnceLock::new());
-        self.versions.insert(key_of(name), Version { tape, entered_at, named });
+        self.versions.insert(key_of(name), Version { tape: tape.clone(), named: OnceLock::new() });
     }
 
-    /// Says whether it replaces another. A playlist that has only just come may name this very file, and have passed it.
-    pub fn add_file(&mut self, name: &Name) -> bool {
-        let now = Instant::now();
-        let replaces = self.above(name).any(|it| it.entered_at + TOGETHER < now && it.names(name));
-        replaces && self.files.insert((name.0, name.2))
+    /// Says whether it replaces another. A playlist that came just before a put may name that very file, and have passed it.
+    pub fn add_file(&mut self, name: &Name, (tape, is_delete): (&Tape, bool)) -> bool {
+        let is_older = |it: &Version| is_delete || it.tape.came_at() + TOGETHER < tape.came_at();
+        if self.above(name).any(|it| is_older(it) && it.may_name(name, is_delete)) {
+            self.files.insert((name.0, name.2));
+        }
+        self.files.contains(&(name.0, name.2))
     }
 
     pub fn remove(&mut self, name: &Name) {
@@ -47,8 +46,8 @@ impl Replacing {
     }
 
     /// An earlier playlist that names this file.
-    pub fn one_that_names(&self, name: &Name) -> Option<Tape> {
-        self.above(name).find(|it| it.names(name)).map(|it| it.tape.clone())
+    pub fn one_that_names(&self, name: &Name, is_delete: bool) -> Option<Tape> {
+        self.above(name).find(|it| it.may_name(name, is_delete)).map(|it| it.tape.clone())
     }
 
     /// Whether such a file has come after this playlist, and no later than the write with this count.
@@ -66,6 +65,11 @@ impl Replacing {
 }
 
 impl Version {
+    /// A delete has no body, so it comes whole while a full spool holds a playlist back.
+    fn may_name(&self, name: &Name, is_delete: bool) -> bool {
+        self.names(name) || is_delete && !self.tape.is_whole() && !self.tape.awaits_client()
+    }
+
     fn names(&self, (_, path, _): &Name) -> bool {
         let read = || {
             let text = self.tape.text_so_far();

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use hyper::HeaderMap;
 
@@ -36,6 +37,8 @@ pub struct Placed {
     pub must_be_last: Option<MustBeLast>,
     /// A later write of its key has gone ahead. That is right only if its client is still waiting.
     pub is_overtaken: bool,
+    /// For how long it had lain in the kernel, if that is known.
+    pub age: Option<Duration>,
     all: Arc<Arrivals>,
     port: Arc<Port>,
     name: u64,
@@ -127,7 +130,9 @@ impl Arrival {
             }
         }
         let port = self.port.clone();
+        let age = claim.receipt.at.and_then(|at| at.elapsed().ok());
         Placed {
+            age,
             turn,
             must_be_last,
             is_overtaken,

@@ -10,10 +10,13 @@ use super::head::{RESERVED, header};
 /// Its value is `TIME BALANCER UNIQUE [PROCESS COUNT]`. The time is in milliseconds since 1970, or in
 /// seconds with three decimals, since each balancer can write only one of those.
 pub const HEADER: &str = "shardwright-write-id";
+/// How far the id of a signed write may be dated ahead. So whoever holds a presigned URL cannot make
+/// its key's later playlists look older for long.
+pub const MAX_LEAD_MS: u64 = 5 * 60_000;
 /// A write can be called off for this long, though its signature has run out.
 const LATEST_CALL_OFF_MS: u64 = 24 * 3_600_000;
 
-/// If a request calls a write off, when that began. Its signature is judged as of then, since the write may have outlasted
+/// If a request calls a write off, the earliest time at which that can have begun. Its signature is judged as of then, since the write may have outlasted
 /// it. So whoever holds a URL that has expired can only refuse ids that it could have used before.
 pub fn called_off_began(request: &Request, now: Present) -> Option<Present> {
     let headers = &request.head.headers;
@@ -21,7 +24,7 @@ pub fn called_off_began(request: &Request, now: Present) -> Option<Present> {
         && !request.reads()
         && !["", RESERVED].contains(&request.bucket);
     let (name, is_own) = calls_off.then(|| header_in(headers))?;
-    let ms = parse(header(headers, name).ok()??, is_own)?.0.ms;
+    let ms = parse(header(headers, name).ok()??, is_own)?.0.ms.checked_sub(MAX_LEAD_MS)?;
     let age_ms = now.known().ok()?.latest_ms.checked_sub(ms)?;
     (age_ms < LATEST_CALL_OFF_MS).then(|| Time { earliest_ms: ms, latest_ms: ms }.into())
 }

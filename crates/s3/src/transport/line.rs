@@ -26,7 +26,6 @@ use shardwright_sys::{has_hung_up, time_since_data};
 use tokio::task::{JoinHandle, yield_now};
 use tokio::time::Instant;
 
-use super::queue::KernelQueue;
 use crate::encoder::door::{Port, Round};
 
 /// So many connections may begin after a turn that was prompt, and only one after any other.
@@ -36,7 +35,7 @@ const INTAKE: [u32; 2] = [16, 64];
 const PROMPT_TURN: Duration = Duration::from_millis(25);
 /// Once the oldest has waited this long, the newest goes first. In their own order, all would begin just as their
 /// clients give up.
-pub(super) const BEHIND: Duration = Duration::from_millis(250);
+const BEHIND: Duration = Duration::from_millis(250);
 /// But one in so many is still the oldest, which may be an encoder behind TLS.
 const OLDEST_EVERY: u32 = 4;
 /// A signed write whose client has hung up is still carried out within this time.
@@ -88,7 +87,6 @@ pub trait Steward: Sync {
 pub struct Line<'a> {
     port: &'a Port,
     steward: Option<&'a dyn Steward>,
-    kernel: KernelQueue,
     waiting: VecDeque<Waiting>,
     capacity: usize,
     /// How many more may begin before the next turn has ended.
@@ -107,7 +105,6 @@ impl<'a> Line<'a> {
         Line {
             port,
             steward,
-            kernel: KernelQueue::default(),
             waiting: VecDeque::new(),
             capacity,
             credit: BATCH,
@@ -124,11 +121,6 @@ impl<'a> Line<'a> {
         self.capacity = capacity;
     }
 
-    /// The length that the kernel's queue is to have, if that has changed.
-    pub fn change_of_queue(&mut self) -> Option<i32> {
-        self.kernel.change(|| self.port.has_encoders())
-    }
-
     /// Whether no connection can be accepted.
     pub fn is_full(&self) -> bool {
         self.intake == 0 || self.waiting.len() >= self.capacity
@@ -139,13 +131,12 @@ impl<'a> Line<'a> {
         if self.steward.is_none() {
             return Some(visitor);
         }
-        if self.waiting.is_empty() && self.credit > 0 && !self.kernel.is_stale() {
+        if self.waiting.is_empty() && self.credit > 0 {
             self.credit -= 1;
             return Some(visitor);
         }
         let mut bytes = [0; PEEKED_BYTES];
         let age = time_since_data(visitor.stream.as_fd()).unwrap_or_default();
-        self.kernel.note(age, self.is_strained);
         let mut peeked = visitor.stream.peek(&mut bytes);
         // It has only just connected. Those that come meanwhile will have their bytes too.
         if peeked.is_err() && self.is_strained && age < PROMPT_TURN {

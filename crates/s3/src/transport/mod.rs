@@ -8,7 +8,6 @@ pub(crate) mod https;
 pub(crate) mod line;
 pub(crate) mod panics;
 pub(crate) mod proxies;
-pub(crate) mod queue;
 pub(crate) mod server;
 pub(crate) mod socket;
 pub(crate) mod wire;

@@ -116,9 +116,6 @@ pub async fn accept(
                 if let Some(visitor) = line.enter(visitor).await {
                     open(&mut connections, visitor);
                 }
-                if let Some(length) = line.change_of_queue() {
-                    _ = SockRef::from(&listener).listen(length);
-                }
             }
             Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Some(Err(error)) => {

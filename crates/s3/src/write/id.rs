@@ -17,11 +17,7 @@ use crate::reply::error::from_service;
 use crate::request::Request;
 use crate::request::head::header;
 pub use crate::request::id::HEADER;
-use crate::request::id::{header_in, parse, short_hash};
-
-/// How far the id of a signed write may be dated ahead. So whoever holds a presigned URL cannot make
-/// its key's later playlists look older for long.
-const MAX_LEAD_MS: u64 = 5 * 60_000;
+use crate::request::id::{MAX_LEAD_MS, header_in, parse, short_hash};
 
 /// A request's id.
 #[derive(Clone)]
