@@ -17,7 +17,7 @@ So if every body of 64 KB crosses it even once, a quarter of the peak is the mos
 | Serve first the connections whose windows are wide | Not built. Closing each after its upload needs no further order, and costs a handshake. |
 
 Once the link was no longer full of waste, large values showed a second fault. A body booked only 128 KiB of the link at its turn, and more as it arrived. That takes some round trips, in which five or six more were let in.
-They all arrived slowly, beside the shares. Now a body that has waited in a line books up to a whole pack.
+They all arrived slowly, beside the shares. So we had a body that has waited in a line book up to a whole pack. **That [let slow uploads starve all others](../bugs/data-loss/slow-uploads-book-the-link.md), and is undone.** The servers are those of the column "narrow windows".
 
 ## Figures
 
@@ -36,7 +36,6 @@ No segment was lost after the first column. "Before" for the larger values is fr
 - Nothing changes until an unasked body has had to wait for a paced link. For 2 s after that, a new connection's body takes a few more round trips, and a signed upload that did not ask first closes its connection.
 - A client that leaves while its body is held back is not noticed. The newest go first, so few of those are served.
 - A refused client that is still sending sees a reset, and may never read its `SlowDown`.
-- Uploads that stall after their turn in a line waste a pack's time of the inbound link each, where they wasted 128 KiB's. Another credential waits for at most two of those.
 - Before Linux 5.15 nothing is held back.
 
 **Tests.** `a_body_that_waits_for_a_full_link_stays_with_its_client` and `clients_that_repeat_small_bodies_unasked_have_most_of_the_peak_stored`.

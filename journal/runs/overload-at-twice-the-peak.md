@@ -3,6 +3,7 @@
 `benchmarks/overload`, with five servers unless a row says otherwise. The aim is 90% of the peak over 20 s, no lost segment, no election, and being well once the backlog is done.
 
 **These are single runs, on four cores of a machine with three to five times as many runnable threads as cores.** So a difference of 10 points means little, and "three runs of three" is not shown.
+**They booked whole packs, which [has been undone](../bugs/data-loss/slow-uploads-book-the-link.md). Without that, values of 1 and 4 MB got 67 and 79% from insistent clients, and the other rows of large values have not been measured.**
 The builds had counters, and lacked the last changes to cached reads and empty values. The first two seconds fill the pipeline, which costs large values about 5 points.
 
 | kind | Mbit/s | insistent | boto3 | other misses |

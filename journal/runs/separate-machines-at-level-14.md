@@ -42,3 +42,8 @@ These are single runs, of all clients. Our script gave a second cluster the firs
 | `6a50a139` | 7,795, all at one client | 129; 8,716 |
 
 That client's machine was the slowest, and 9% idle. It carried 105 MB/s of the 166 that it was asked for, while its front used only 29% of the cores. The other nine failed nothing. Their slowest writes took 1.6 to 1.8 s at seven, and 4.6 and 6.4 s at two.
+
+## The next questions
+
+4. With [rounds spaced again](../decisions/rounds-in-flight.md#spacing-them-again), and [large segments placed more carefully](../decisions/largest-segments.md), what does the set hold in three runs?
+5. Do [packs by size](../decisions/packs-by-size.md), or packs that wait for less company, shorten the wait before a cover? One machine cannot tell, since its processors are shared.

@@ -7,6 +7,7 @@ use shardwright_api::{Asking, Client, Command, Condition, Result, Service, Write
 
 use super::floods::{behind, beside_an_encoder, gateway, key, offer, prepare};
 use super::lasting::run_on_sizes;
+use super::small_requests::timed;
 use crate::cluster::Cluster;
 use crate::history::Value;
 
@@ -142,4 +143,34 @@ fn clients_that_repeat_small_bodies_unasked_have_most_of_the_peak_stored() {
         let stored = ends.iter().flatten().filter(|&at| (5..10).contains(at)).count() as u64;
         assert!(stored >= 5 * SMALL_PEAK * 3 / 4, "{stored} are stored in the last 5 s");
     })
+}
+
+/// Each declares 8 MB, is asked for it, and sends nothing.
+#[test]
+fn uploads_that_send_nothing_leave_the_link_to_others() {
+    const SECONDS: u64 = 10;
+    run_on_sizes(&[(3, 1)], behind(50), |cluster| async move {
+        prepare(&cluster, 0, 0).await;
+        let cluster = &*cluster;
+        let idle = |number: u64| async move {
+            let node = cluster.process(gateway(cluster, number)).expect("it runs").1;
+            let client = Client::default().with(Some(&format!("key {}", number % 20)), None);
+            let mut upload = node.upload_as(client, Some(8 << 20), Some(WriteClass::Live)).await?;
+            upload.wait_unread(Asking::FewTimes).await?;
+            upload.on_stall().await.map(|_| upload)
+        };
+        let put = |seed| {
+            let value = Value { seed, size: VALUE_BYTES };
+            timed(cluster, send(cluster, value, WriteClass::Live, Asking::FewTimes))
+        };
+        let burst = join_all((0..30).map(idle));
+        let (_, _, times) = futures::join!(
+            burst,
+            offer(cluster, (15, SECONDS), idle),
+            offer(cluster, (2, SECONDS), put)
+        );
+        let mut times = times.into_iter().collect::<Result<Vec<_>>>().expect("a put fails");
+        times.sort();
+        assert!(times[times.len() / 2] < Duration::from_secs(1), "the puts take {times:.1?}");
+    });
 }

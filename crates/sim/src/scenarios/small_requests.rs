@@ -14,7 +14,10 @@ use crate::cluster::Cluster;
 use crate::history::Value;
 
 /// How long it took.
-async fn timed<T>(cluster: &Cluster, request: impl Future<Output = Result<T>>) -> Result<Duration> {
+pub(super) async fn timed<T>(
+    cluster: &Cluster,
+    request: impl Future<Output = Result<T>>,
+) -> Result<Duration> {
     let began = cluster.world.now();
     request.await?;
     Ok(cluster.world.now() - began)
