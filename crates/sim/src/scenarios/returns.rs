@@ -138,7 +138,9 @@ fn writes_do_not_count_on_restarted_servers_that_have_yet_to_retract() {
         }
         cluster.network.limit_links(50_000_000 / 8);
         away.into_iter().for_each(|id| cluster.start(id));
-        let mut sent = 0;
+        // A cover of depth 0 or 1 does without one server at most.
+        let shallow_covers = || covers_at(&cluster, gateway, 0) + covers_at(&cluster, gateway, 1);
+        let (before, mut sent) = (shallow_covers(), 0);
         for seed in 0.. {
             put(&cluster, gateway, Value { seed, size: 9000 }, false).await.unwrap();
             let has_caught_up = |&id: &usize| {
@@ -147,18 +149,25 @@ fn writes_do_not_count_on_restarted_servers_that_have_yet_to_retract() {
             if away.iter().any(has_caught_up) {
                 break;
             }
-            let covers = |level| covers_at(&cluster, gateway, level);
-            assert_eq!(covers(0) + covers(1), 0, "a cover counts on one of the two");
+            assert_eq!(shallow_covers(), before, "a cover counts on one of the two");
             sent += 1;
         }
         assert!(sent >= 3, "only {sent} writes came before they had caught up");
+        check::recovers(&cluster).await;
+        for seed in 1000..1020 {
+            put(&cluster, gateway, Value { seed, size: 9000 }, false).await.unwrap();
+        }
+        assert!(shallow_covers() > before + 1, "covers do not count on them afterwards either");
     });
 }
 
 fn covers_at(cluster: &Cluster, gateway: usize, level: usize) -> u64 {
     let metrics = cluster.process(gateway).expect("it runs").1.metrics();
-    let covers = metrics.iter().find(|it| it.name().ends_with("covers_total")).expect("a metric");
-    covers.get_metric()[level].get_counter().get_value() as u64
+    let covers = metrics.iter().find(|it| it.name() == "shardwright_covers_total");
+    // The series come in the order of a hash table.
+    let mut series = covers.expect("a metric").get_metric().iter();
+    let found = series.find(|it| it.get_label()[0].value() == level.to_string());
+    found.expect("a series for each level").get_counter().get_value() as u64
 }
 
 #[test]
