@@ -5,28 +5,53 @@
 //! See `journal/decisions/packs-in-flight.md`.
 
 /// So many bytes of values count as a further write.
-const BYTES_PER_WRITE: usize = 128 << 10;
+const BYTES_PER_WRITE: f64 = (128 << 10) as f64;
+/// On full processors, a batch needs this many times the usual writes. See `journal/decisions/packs-by-size.md`.
+const CROWDED_FACTOR: f64 = 6.0;
 
-/// Whether so many writes, whose values have so many bytes in all, should leave now. A batch needs
-/// `for_each` writes for each that is in flight.
-pub fn is_enough(writes: usize, bytes: usize, batches_in_flight: usize, for_each: usize) -> bool {
-    let needed = for_each * batches_in_flight;
-    writes > 0 && writes * BYTES_PER_WRITE + bytes >= needed * BYTES_PER_WRITE
+/// How many writes the next batch waits for.
+#[derive(Clone, Copy)]
+pub struct Wanted(f64);
+
+impl Wanted {
+    /// That is `for_each` for each batch in flight, and more as the machine's `crowding` goes from 0 to 1.
+    pub fn new(batches_in_flight: usize, for_each: u64, crowding: f64) -> Wanted {
+        let factor = 1.0 + (CROWDED_FACTOR - 1.0) * crowding;
+        Wanted(batches_in_flight as f64 * for_each as f64 * factor)
+    }
+
+    /// Whether writes whose values have these lengths should leave now.
+    pub fn is_met_by(self, lens: impl Iterator<Item = usize>) -> bool {
+        let writes: f64 = lens.map(|len| 1.0 + len as f64 / BYTES_PER_WRITE).sum();
+        writes > 0.0 && writes >= self.0
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::iter::repeat_n;
+
     use super::*;
+
+    fn needed(kib: usize, crowding: f64) -> [usize; 4] {
+        let is_enough =
+            |flying, n| Wanted::new(flying, 3, crowding).is_met_by(repeat_n(kib << 10, n));
+        [0, 1, 2, 5].map(|flying| (0..).find(|&n| is_enough(flying, n)).unwrap())
+    }
 
     #[test]
     fn a_batch_waits_for_more_writes_as_more_are_in_flight_and_for_fewer_if_they_are_large() {
-        let needed = |kib: usize| {
-            [0, 1, 2, 5]
-                .map(|flying| (0..).find(|&n| is_enough(n, (n * kib) << 10, flying, 3)).unwrap())
-        };
         assert_eq!(
-            [0, 64, 256, 1024].map(needed),
+            [0, 64, 256, 1024].map(|kib| needed(kib, 0.0)),
             [[1, 3, 6, 15], [1, 2, 4, 10], [1, 1, 2, 5], [1, 1, 1, 2]]
+        );
+    }
+
+    #[test]
+    fn full_processors_make_batches_larger_but_hold_up_no_lone_write() {
+        assert_eq!(
+            [0, 64, 256, 1024].map(|kib| needed(kib, 1.0)),
+            [[1, 18, 36, 90], [1, 12, 24, 60], [1, 6, 12, 30], [1, 2, 4, 10]]
         );
     }
 }

@@ -40,12 +40,13 @@ pub(crate) async fn run(server: Arc<Server>) {
         let mut report = server.holder.report();
         let SetView { applied, position, .. } = server.order.set_view();
         let part = thrift.judge(context.env.now(), position, context.identity.shape.servers());
+        let crowding = if part > 0.0 { context.env.crowding() } else { 0.0 };
+        server.gateway.note_crowding(part * crowding.powi(2));
         // Every request passes the leader two or three times.
         let leads = server.order.leader() == Some(context.identity.me);
         context.env.set_thrift(if leads { 0.0 } else { part * context.cpu_pressure.shortage() });
         if let Some(voter) = server.order.voter() {
-            let crowding = if leads && part > 0.0 { context.env.crowding() } else { 0.0 };
-            voter.space_rounds(round_gap(part, crowding));
+            voter.space_rounds(round_gap(part, if leads { crowding } else { 0.0 }));
         }
         report.progress = behind.advance(context.env.now(), applied);
         report.is_lagging =

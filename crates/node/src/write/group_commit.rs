@@ -12,11 +12,10 @@ use parking_lot::Mutex;
 use shardwright_api::{Error, Receipt, Refusal, Result};
 use shardwright_core::maintenance::merging;
 use shardwright_core::model::ids::PackId;
-use shardwright_core::policy::packing;
+use shardwright_core::policy::packing::Wanted;
 use shardwright_env::Class;
 use shardwright_runtime::budget::Reservation;
 use shardwright_runtime::errors;
-use shardwright_runtime::settings::Settings;
 use tokio::sync::{Notify, oneshot};
 
 use super::Gateway;
@@ -82,11 +81,15 @@ impl Queue {
         });
     }
 
-    fn is_due(&self, settings: &Settings) -> bool {
-        let is_filled = self.writes.len() >= MAX_WRITES || self.bytes as u64 >= settings.pack_bytes;
-        let for_each = settings.writes_per_batch_in_flight as usize;
-        is_filled
-            || packing::is_enough(self.writes.len(), self.bytes, self.batches_in_flight, for_each)
+    fn wanted(&self, gateway: &Gateway) -> Wanted {
+        let for_each = gateway.context.settings.writes_per_batch_in_flight;
+        Wanted::new(self.batches_in_flight, for_each, *gateway.crowding.lock())
+    }
+
+    fn is_due(&self, gateway: &Gateway) -> bool {
+        self.writes.len() >= MAX_WRITES
+            || self.bytes as u64 >= gateway.context.settings.pack_bytes
+            || self.wanted(gateway).is_met_by(self.writes.iter().map(|it| it.pending.value.len()))
     }
 }
 
@@ -122,7 +125,7 @@ impl GroupCommit {
 
     /// Returns once the waiting writes fill a pack, or are enough for another batch.
     async fn due(&self, gateway: &Gateway) {
-        let is_due = || self.waiting.lock().is_due(&gateway.context.settings);
+        let is_due = || self.waiting.lock().is_due(gateway);
         loop {
             while !is_due() {
                 self.changed.notified().await;

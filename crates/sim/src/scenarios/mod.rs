@@ -49,6 +49,7 @@ mod old_reads;
 mod outdated_logs;
 mod overload;
 mod overruled;
+mod packs;
 mod permits;
 mod quick_failovers;
 mod quorums;
