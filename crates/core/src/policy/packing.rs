@@ -4,8 +4,9 @@
 //! proportion to them. So batches grow with the square root of the load, and a lone write never waits.
 //! See `journal/decisions/packs-in-flight.md`.
 
-/// So many bytes of values count as a further write.
-const BYTES_PER_WRITE: f64 = (128 << 10) as f64;
+/// A value of this size counts as three writes. The further two grow with the square of its size, so that a
+/// segment of video leaves at once, while a stream of small values still shares its packs.
+const TRIPLE_BYTES: f64 = (128 << 10) as f64;
 /// On full processors, a batch needs this many times the usual writes. See `journal/decisions/packs-by-size.md`.
 const CROWDED_FACTOR: f64 = 6.0;
 
@@ -22,7 +23,7 @@ impl Wanted {
 
     /// Whether writes whose values have these lengths should leave now.
     pub fn is_met_by(self, lens: impl Iterator<Item = usize>) -> bool {
-        let writes: f64 = lens.map(|len| 1.0 + len as f64 / BYTES_PER_WRITE).sum();
+        let writes: f64 = lens.map(|len| 1.0 + 2.0 * (len as f64 / TRIPLE_BYTES).powi(2)).sum();
         writes > 0.0 && writes >= self.0
     }
 }
@@ -43,7 +44,7 @@ mod tests {
     fn a_batch_waits_for_more_writes_as_more_are_in_flight_and_for_fewer_if_they_are_large() {
         assert_eq!(
             [0, 64, 256, 1024].map(|kib| needed(kib, 0.0)),
-            [[1, 3, 6, 15], [1, 2, 4, 10], [1, 1, 2, 5], [1, 1, 1, 2]]
+            [[1, 3, 6, 15], [1, 2, 4, 10], [1, 1, 1, 2], [1, 1, 1, 1]]
         );
     }
 
@@ -51,7 +52,7 @@ mod tests {
     fn full_processors_make_batches_larger_but_hold_up_no_lone_write() {
         assert_eq!(
             [0, 64, 256, 1024].map(|kib| needed(kib, 1.0)),
-            [[1, 18, 36, 90], [1, 12, 24, 60], [1, 6, 12, 30], [1, 2, 4, 10]]
+            [[1, 18, 36, 90], [1, 12, 24, 60], [1, 2, 4, 10], [1, 1, 1, 1]]
         );
     }
 }
