@@ -1,7 +1,9 @@
 # Packs that follow their size and the processors' use
 
-**This is [a patch](../patches/packs-by-size.patch), and [not in the servers](#why-it-is-not-in).** With it, a value's weight in a batch grows with the square of its size. A batch waits no longer than an order takes, for each batch in flight. On full processors it waits for up to six times as many writes.
-The price of further layers is in proportion to a pack's size, so small packs allow for more stragglers, and large ones for fewer.
+A value's weight in a batch grows with the square of its size. On full processors a batch waits for up to six times as many writes.
+
+**Two further rules are [a patch](../patches/packs-by-size.patch), and [not in the servers](#what-is-left-out).** With the *bound*, a batch waits no longer than an order takes, for each batch in flight.
+The *price* of further layers is in proportion to a pack's size, so small packs allow for more stragglers, and large ones for fewer.
 
 ## The problem
 
@@ -82,13 +84,16 @@ Under `mix`, the runs below put it at about 1.1 ms of processor time, or 45 µs 
 - Beyond 12, a gateway has one batch in flight, as at `f2a1a64e`. It still makes more packs than then, because each is ordered sooner.
 - A pause after the last batch has ended would make fewer yet. It was not tried: clients that wait for their answers would then be slowed until the processors were no longer full.
 
-## Why it is not in
+## What is left out
 
-Of 124 scenarios that bear on writes, two failed only with the patch. Further seeds show that this is no mere shift of seeds. The causes were not traced.
+Two scenarios failed with all four rules. One [watched the wrong counters](../bugs/tests/test-read-covers-in-hash-order.md). The other is `a_crowd_is_served_again_soon_after_all_disks_have_stalled`:
 
-| scenario | how it failed | seeds that fail without the patch | with it | with only its rules for batches |
-|---|---|---|---|---|
-| `a_crowd_is_served_again_soon_after_all_disks_have_stalled` | Too little was stored after the stall. | 0 of 20 | 3 | 2 |
-| `writes_do_not_count_on_restarted_servers_that_have_yet_to_retract` | A cover counted on a server whose position was still behind. | 0 of 20 | 2 | 1 |
+| rules | seeds on which too little was stored after the stall |
+|---|---|
+| none | 0 of the first 20, and 2 of the next 50 |
+| the crowding and the square, which change nothing for its values of 64 KiB | 0 of 20 |
+| and the price | 0 of 20 |
+| and the bound | 3 of 20 |
 
-We suspect the bound in the first: when only the disks are slow, orders can stay quick, and so packs get smaller just when they should grow.
+So the bound stays out. But that collapse [is there without it](../bugs/availability/standing-queue-passes-for-a-slow-disk.md), and these seeds are too few to show that the bound makes it likelier.
+It might: when only the disks are slow, orders can stay quick, and so packs get smaller just when they should grow.

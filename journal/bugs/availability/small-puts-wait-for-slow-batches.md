@@ -8,6 +8,6 @@
 
 **Cause.** A write waits for two others, or for the batch in flight to end. That batch's time says nothing of how long a small one would take.
 
-**A fix** is to wait only as long as the gateway usually takes to order a batch, for each batch in flight. That put then takes 83 ms. It is a part of [a change that two scenarios failed with](../../decisions/packs-by-size.md#why-it-is-not-in).
+**A fix** is to wait only as long as the gateway usually takes to order a batch, for each batch in flight. That put then takes 83 ms. It is [left out, since a scenario fails with it](../../decisions/packs-by-size.md#what-is-left-out).
 
 **Test.** `a_small_put_does_not_wait_for_company_beside_a_slow_batch`, an expected failure.

@@ -11,4 +11,6 @@ The trace showed that time rising from 11 ms to between 225 and 620. The windows
 
 **Cost.** Where disks really take that long, clients that leave narrow the window for patient ones too. The window still swings, so such a crowd gets under half of what the disks could take.
 
+**What remains.** On 2 of 70 seeds, under an eighth of the disks' rate was still stored from 5 to 19 s after the stall. That has not been traced.
+
 **Tests.** `a_crowd_is_served_again_soon_after_all_disks_have_stalled`. `a_bare_majority_on_one_core_serves_a_crowd_again_after_its_disks_have_stalled` does the same to real servers, but the old ones pass it too.
