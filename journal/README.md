@@ -371,6 +371,7 @@ the [known issues](../docs/known-issues.md).
 - [A server that was short of processor time served clients that had left](bugs/data-loss/line-serves-the-dead.md)
 - [The machine's note is not written if shared memory is full](bugs/data-loss/note-needs-shared-memory.md)
 - [A put that waits in a busy front's line undoes its key's later put](bugs/data-loss/put-in-line-undoes-a-later-one.md)
+- [Slow uploads book the inbound link, and an encoder loses segments](bugs/data-loss/slow-uploads-book-the-link.md)
 
 ### Backups and disaster recovery
 
@@ -1081,6 +1082,7 @@ the [known issues](../docs/known-issues.md).
 - [A test took a value for lost that one fragment held](bugs/tests/test-value-in-one-fragment.md)
 - [Tests that outlived what they assumed](bugs/tests/test-outdated-assumptions.md)
 - [The tests of crowds shared a disk with all the others](bugs/tests/crowds-shared-a-disk.md)
+- [A scenario watched covers of the wrong depths](bugs/tests/test-read-covers-in-hash-order.md)
 
 ## Runs
 
@@ -1126,3 +1128,5 @@ the [known issues](../docs/known-issues.md).
 - [Promise 4 when a zone returns just as four more fail](runs/a-needed-zone.md)
 - [The closing checks of `join`, `record` and `clip`](runs/closing-the-followers.md)
 - [The main job, with everything going wrong at once](runs/ordeal.md)
+- [Which of the tests that were loosened before `f2a1a64e` are still weaker](runs/reading-the-loosened-tests.md)
+- [A third search: fronts, followers and staged restores](runs/searching-fronts-and-stages.md)

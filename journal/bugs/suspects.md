@@ -228,7 +228,7 @@ None of these has a test that is expected to fail. [The searches](../runs/search
 | catching up | `cluster recover` holds a backlog in memory, at about 100 bytes a write. A snapshot should still never end below about 0.9 Mbit/s. |
 | slow links | At 100 Mbit/s, boto3 runs out of retries on an old value of 96 MiB, with either build. Below about 15 Mbit/s no probe of the link ends. |
 | fronts | By reading, a form that has got 503 is not called off, since its credential and key are in its body. Nor is a write whose token or temporary key has ended meanwhile. Under a crowd of 1,500 on the ordinary port, 34 writes with tokens whose clients had hung up were never stored, which was not traced. By reading, a put that a full queue in the kernel has dropped [can come again after a later one](../decisions/line-at-a-front.md#a-short-queue-in-the-kernel), and a restarted encoder's put passes a playlist that a full spool holds back. |
-| overload | On slow disks the rate [halves after 10 to 15 s](../runs/overload-at-twice-the-peak.md#slow-disks). Five elections under overload, with old volumes or 12 of 25 down, were not traced. A server that is far behind refuses the parts of one upload as if they were repeats: 394 of 600. |
+| overload | On slow disks the rate [halves after 10 to 15 s](../runs/overload-at-twice-the-peak.md#slow-disks). Five elections under overload, with old volumes or 12 of 25 down, were not traced. A server that is far behind refuses the parts of one upload as if they were repeats: 394 of 600. In 2 of 70 seeds of the simulator, a crowd [is served slowly for over 15 s](availability/standing-queue-passes-for-a-slow-disk.md) after all disks have stalled. |
 | followers | An undated run that is shorter than the last, and comes and goes while `join` is paused, is left out in silence. After `append_list` and a kill of `join`, an old run's last file stood for a failed upload. One of 54 clips of random histories had an extra segment. Each was seen once. By reading, `record` refuses the first files of an intro of several segments. |
 | backups | A bucket that `f2a1a64e` restored together with others, and that was then deleted, [comes back](backups/deleted-bucket-returns-after-a-stage.md) after a trim. By reading, a mirror that lags renews its marks when it stops, perhaps beyond a new bucket's creation. |
 | encoders | A token's last put of 1 MiB on a kept connection is lost if its client closes with answers unread, as with `f2a1a64e`. It was not acknowledged. |

@@ -12,7 +12,7 @@ Three models tested `6a50a139` on real servers, each for 40 to 50 minutes on thr
 | those of overload and rounds | 2. One change was undone, and the other find is [open](../bugs/suspects.md#left-open-with-level-14). | 32,000 reads after writes, through failovers. |
 
 Of 958 promises, the record found 341 held, 6 broken by those finds, and 2 unclear. It did not check 609. Its checker was eased in three places: a 507 and some 409s count as refusals, a part may take its documented 25 s, and tokens' writes on a crowded ordinary port are not judged.
-**No tester has tried** the followers' fixes, the leader's feeding of only the needed voters, or the second round of fixes to the front, the mirror and restores.
+**No tester has tried** the followers' fixes, the leader's feeding of only the needed voters, the larger packs on full processors, or the second round of fixes to the front, the mirror and restores.
 
 ## Tests that changed
 
@@ -21,6 +21,7 @@ Of 958 promises, the record found 341 held, 6 broken by those finds, and 2 uncle
 | `under_load_requests_wait_only_for_the_rounds_that_are_out` | It has more load, and can now fail. Its bounds on waits are wider, and it has no case of nine servers. | weaker in part |
 | `clients_that_repeat_small_bodies_unasked_have_most_of_the_peak_stored` | It was an expected failure. It now models the narrow window itself. | It shows nothing of the kernel's part. |
 | `a_source_releases_its_tables_when_the_receiver_dies` | It counts the kept bytes on disk, after one seed had failed. | none |
+| `writes_do_not_count_on_restarted_servers_that_have_yet_to_retract` | It watched covers of [the wrong depths](../bugs/tests/test-read-covers-in-hash-order.md). | none |
 | the fold's seeded test | Its fronts drain as real ones do. It leaves out [the histories that still go wrong](../bugs/live-video/backlog-passes-its-playlists.md). | none |
 | `a_forged_token_loses_its_open_requests_when_the_signing_key_is_discarded` | Its key is of today's kind, since a forgery under an older one is now refused at once. | none |
 
