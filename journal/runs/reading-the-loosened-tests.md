@@ -17,7 +17,7 @@ Most tests of clusters still give `recent_bytes`, so that a gateway's memory hid
 | `a_server_is_repaired_beside_one_that_hardly_repairs`, and all tests that wait for `up` | **restored** for that test; **weaker** for one other | 45% repaired beside the slow server is what `up` stood for. `servers_are_repaired_and_pruned_beside_one_whose_disk_hangs` still needs the repair for its bound on pruning. `lost_shares`, `failing_disks` and the drives' tests wait after a loss, where `up` still means that the server counts. But tests that use `recovered()` after a mere absence now go on before the repair; I did not read them all. Where repair is their subject, wait for `repair_packs == 0` too. |
 | `a_date_that_was_given_in_doubt_is_right_once_the_clocks_are` | as strict | It used to pass on 412, and now demands 200. The wait is bounded, and the date is 400 days ahead, so waiting cannot pass it. |
 | `a_round_that_a_restore_overtakes_deletes_nothing_until_that_has_ended` | as strict, from level 13 | Below that it pins the last release's behaviour, which mixed voters need. It is a weaker promise at 12, not a looser test. |
-| `pipelined_writes_keep_their_places…`, `a_delete_follows_its_put_that_a_full_spool_has_left_unread`, `assert_last_puts_stay` | as strict, of the new rule | The two crossed puts must get 409, all others 200, and the keys' final states are as before. The spool's test (`a_put_that_a_full_spool_has_left_unread_does_not_undo_its_delete`) was an expected failure, and is now demanded. `assert_last_puts_stay` allows 409 only for pipelined ways, and demands the last 200's value. |
+| `pipelined_writes_keep_their_places…`, "a delete follows its put that a full spool has left unread", `assert_last_puts_stay` | as strict, of the new rule | The two crossed puts must get 409, all others 200, and the keys' final states are as before. The spool's test (`a_put_that_a_full_spool_has_left_unread_does_not_undo_its_delete`) was an expected failure, and is now demanded. `assert_last_puts_stay` allows 409 only for pipelined ways, and demands the last 200's value. |
 | `beside_running_peers_a_server_exits_unchanged_and_stopping_all_loses_no…` | **weaker**, slightly | Every write is still read back, and all six servers are written to. But no value is over about 50 KB, and none is written by a client that fails over. Level 11 refuses that client's ids, so only the size can be restored: `% 3 * 5000` to `% 3 * 20_000`. |
 | `splitting_a_key_among_lanes…_is_caught` | as strict | The flaw must still fail, with one named check, and now in every seed. `two orders` is still shown by the other flaw. |
 | `assert_is_table` (simulator's check of waste) | as strict | The table must still match exactly. Trees are real bytes, and are bounded by the largest ratio that one can have. A pack without trees is judged as before. |
@@ -26,8 +26,8 @@ Most tests of clusters still give `recent_bytes`, so that a gateway's memory hid
 | `with_five_of_25_down_a_value_takes_about_its_bytes…` | as strict | The bounds are the same, on a mean over five times as many values. It is a claim about the mean. |
 | The checker's fault `stall_leaders` | **weaker in CI** | The drill `stall_leaders_behind_fronts` has nine servers, but CI runs only `quick`, and no drill. So only the simulator (`takeovers.rs`) aims at a takeover there. Add a job with `quick --nodes 9 --faults stall_leaders`, or that drill if CI is root. |
 | Tests that judge promptness | as strict, of their limits | The change is of cores, and not of limits (I read only the commit's message and first hunks). They no longer meet the suite's load by chance, which only `scripts/test stress` gives. |
-| `an_encoders_last_write_is_made_though_it_reads_no_answer` | **weaker: the behaviour is gone too** | A last put of 1 MiB on a kept connection, closed with answers unread, is lost: 2 of 2 today and on f2a1a64e, and 0 of 2 on ef3e5266 and 6bfd556f, or with the answers read. It was never acknowledged, and `encoders.md` says to read the answers, so the old test cannot pass. Bring it back as an expected failure, or record it as given up. The head of `s3/src/transport/socket.rs` still describes it as held. |
-| `a_fast_hls_muxer_leaves_no_segment_undeleted`, its twin for DASH, `a_delete_on_a_new_connection_follows_a_put_that_the_server_has_held_back`, `pipelined_playlists_do_not_wait_for_a_segment_that_was_opened_after_them` | **restored** for new connections; **weaker** for pipelines | `series.rs` has `a_fast_muxer_leaves_no_segment_undeleted_and_lists_none_early`, `a_delete_follows_a_put_that_a_frozen_server_has_held_back` and `playlists_do_not_wait_for_a_segment_that_was_opened_after_them`, with the same assertions. The delete orders of pipelines became 409. What is still allowed and not shown is the last one with its playlists on one kept connection: add that case. |
-| `a_request_that_has_happened_by_half_is_not_said_to_have_changed_nothing` | as strict: nothing is left to test | 4bacb28f made both requests one record (`CreateTaggedBucket`, `BucketSetting::Quota`), and removed `by_half`. No request calls `admin.nth` today. |
-| `a_bookmark_that_the_last_release_left_behind_vouches_for_no_snapshot`, `a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled` | **restored** for bookmarks; **weaker** for ids | `a_bookmark_from_level_11_vouches_for_no_disk` demands the wait. I found no test that sends a write's copy across `cluster upgrade`. In `last_release_rolling.rs`: put with an id and `?x-id=PutObject`, raise, put another value, send the copy, and demand the first answer and the later value. |
-| `keys_that_an_earlier_release_left_unlisted_in_minio_are_named` | **restored**, nearly | `keys_that_a_copy_in_minio_holds_but_does_not_list_are_named` has the same keys and assertions. Only a state file without `is_all_listed`, from 6bfd556f, is not tried: delete that field after a first run. |
+| "an encoders last write is made though it reads no answer" | **weaker: the behaviour is gone too** | A last put of 1 MiB on a kept connection, closed with answers unread, is lost: 2 of 2 today and on f2a1a64e, and 0 of 2 on ef3e5266 and 6bfd556f, or with the answers read. It was never acknowledged, and `encoders.md` says to read the answers, so the old test cannot pass. Bring it back as an expected failure, or record it as given up. The head of `s3/src/transport/socket.rs` still describes it as held. |
+| "a fast hls muxer leaves no segment undeleted", its twin for DASH, "a delete on a new connection follows a put that the server has held back", "pipelined playlists do not wait for a segment that was opened after them" | **restored** for new connections; **weaker** for pipelines | `series.rs` has `a_fast_muxer_leaves_no_segment_undeleted_and_lists_none_early`, `a_delete_follows_a_put_that_a_frozen_server_has_held_back` and `playlists_do_not_wait_for_a_segment_that_was_opened_after_them`, with the same assertions. The delete orders of pipelines became 409. What is still allowed and not shown is the last one with its playlists on one kept connection: add that case. |
+| "a request that has happened by half is not said to have changed nothing" | as strict: nothing is left to test | 4bacb28f made both requests one record (`CreateTaggedBucket`, `BucketSetting::Quota`), and removed `by_half`. No request calls `admin.nth` today. |
+| "a bookmark that the last release left behind vouches for no snapshot", "a copy is recognised after cluster upgrade however its query is spelled" | **restored** for bookmarks; **weaker** for ids | `a_bookmark_from_level_11_vouches_for_no_disk` demands the wait. I found no test that sends a write's copy across `cluster upgrade`. In `last_release_rolling.rs`: put with an id and `?x-id=PutObject`, raise, put another value, send the copy, and demand the first answer and the later value. |
+| "keys that an earlier release left unlisted in minio are named" | **restored**, nearly | `keys_that_a_copy_in_minio_holds_but_does_not_list_are_named` has the same keys and assertions. Only a state file without `is_all_listed`, from 6bfd556f, is not tried: delete that field after a first run. |

@@ -45,3 +45,26 @@ Covers and orders are the medians of the three runs.
 - **Starved, a cover still takes twice as long.** A price of bytes that follows a pack's size shortened it, but [gained nothing on full processors](../decisions/packs-in-flight.md#the-last-holders).
 
 Nothing here ran on disks, or on separate machines.
+
+## With rounds spaced again
+
+`f2a1a64e` and `483324c0` ran in turn on such a machine, three times each, for 12 s a load. The profile had not been renewed. No answer was wrong.
+**The machine's host starved the first run of both builds,** so its times in seconds mean nothing, and only there did requests fail: 5,109 with `f2a1a64e`. It disturbed that build's third run too.
+With a delay, the new build gains about 4% of processor time and 0.3 ms a trip from [how it keeps that delay](where-the-processors-went.md).
+
+| load | build | median PUT | median GET | the PUTs' worst p99 | cores | held |
+|---|---|---|---|---|---|---|
+| `live` 400, 2 ms apart | `f2a1a64e` | 30, 35, 41 | 13, 15, 17 | 96, 107, 137 | 16.1, 15.7, 16.3 | 3 |
+| | `483324c0` | 29, 27, 28 | 11, 10, 10 | 87, 69, 75 | 16.2, 15.6, 16.1 | 3 |
+| the same, starved | `f2a1a64e` | 79, 88, 104 | 25, 29, 34 | 171, 170, 266 | 12.8, 12.6, 14.4 | 2 |
+| | `483324c0` | 47, 43, 43 | 15, 15, 14 | 147, 142, 127 | 15.5, 15.2, 15.2 | 3 |
+| `live` 700 | `f2a1a64e` | 7,799, 75, 99 | 3,441, 23, 31 | 11,928, 268, 270 | 18.0, 18.5, 19.2 | 0 |
+| | `483324c0` | 4,882, 42, 34 | 4,588, 13, 10 | 9,372, 264, 188 | 14.6, 21.2, 20.5 | 1 |
+| `live` 800 | `f2a1a64e` | 5,603, 82, 171 | 4,948, 26, 57 | 10,093, 272, 418 | 16.9, 19.6, 22.3 | 0 |
+| | `483324c0` | 5,767, 78, 91 | 5,636, 26, 31 | 9,372, 319, 358 | 16.5, 23.2, 23.5 | 0 |
+| `mix` 7,000 | `f2a1a64e` | 5,046, 36, 36 | 4,620, 14, 14 | 6,095, 148, 143 | 15.1, 20.3, 20.4 | 2 |
+| | `483324c0` | 5,112, 35, 34 | 4,817, 15, 14 | 7,111, 186, 170 | 15.6, **24.2, 24.1** | 2 |
+| `mix` 9,600 | `f2a1a64e` | 205, 475, 123 | 126, 397, 51 | 655, 823, 258 | 23.5, 24.2, 23.9 | 0 |
+| | `483324c0` | 422, 541, 565 | 358, 459, 455 | 1,171, 1,303, 1,516 | 25.9, 26.8, 26.9 | 0 |
+
+**`mix` still takes 19% more processor time, and its peak is lower:** at 9,600 it stored a median of 8,784 a second, against 9,347. With `writes_per_batch_in_flight=18` it stored 9,170, so [packs now grow on full processors](../decisions/packs-by-size.md).
