@@ -1083,6 +1083,7 @@ the [known issues](../docs/known-issues.md).
 - [Tests that outlived what they assumed](bugs/tests/test-outdated-assumptions.md)
 - [The tests of crowds shared a disk with all the others](bugs/tests/crowds-shared-a-disk.md)
 - [A scenario watched covers of the wrong depths](bugs/tests/test-read-covers-in-hash-order.md)
+- [A test of snapshots got none](bugs/tests/wiped-voter-needed-no-snapshot.md)
 
 ## Runs
 

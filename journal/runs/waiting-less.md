@@ -68,3 +68,24 @@ With a delay, the new build gains about 4% of processor time and 0.3 ms a trip f
 | | `483324c0` | 422, 541, 565 | 358, 459, 455 | 1,171, 1,303, 1,516 | 25.9, 26.8, 26.9 | 0 |
 
 **`mix` still takes 19% more processor time, and its peak is lower:** at 9,600 it stored a median of 8,784 a second, against 9,347. With `writes_per_batch_in_flight=18` it stored 9,170, so [packs now grow on full processors](../decisions/packs-by-size.md).
+
+## With larger packs on full processors
+
+`6c205d65` ran in the same way, on a quiet host. No request failed, and no answer was wrong. Cores are the median of the three runs.
+
+| load | build | median PUT | the PUTs' worst p99 | cores | held |
+|---|---|---|---|---|---|
+| `live` 400, 2 ms apart | `f2a1a64e` | 30.3, 29.7, 29.6 | 102, 97, 88 | 15.5 | 3 |
+| | `6c205d65` | 26.2, 24.6, 26.4 | 87, 63, 78 | 16.0 | 3 |
+| the same, starved | `f2a1a64e` | 82, 77, 78 | 173, 164, 160 | 12.0 | 3 |
+| | `6c205d65` | 41, 42, 42 | 148, 156, 146 | **15.4** | 3 |
+| `live` 700 | `f2a1a64e` | 627, 49, 60 | 2,359, 179, 207 | 18.1 | 2 |
+| | `6c205d65` | 39, 31, 38 | 317, 194, 260 | **20.9** | **1** |
+| `live` 800 | `f2a1a64e` | 89, 82, 106 | 309, 301, 424 | 20.2 | 0 |
+| | `6c205d65` | 54, 51, 76 | 283, 287, 375 | 22.1 | 0 |
+| `mix` 7,000 | `f2a1a64e` | 35, 43, 39 | 127, 155, 154 | 20.9 | 3 |
+| | `6c205d65` | 26, 25, 25 | 144, 124, 127 | 22.5 | 3 |
+| `mix` 9,600 | `f2a1a64e` | 100, 166, 92 | 247, 389, 245 | 23.8 | 2 |
+| | `6c205d65` | 195, 51, 98 | 496, 221, 309 | 25.5 | **1** |
+
+`mix` is now within a tenth, and stores as much at 9,600: a median of 9,503 a second, against 9,520. `live` at 700 takes 15% more, and held its limits less often. The profile is still stale.

@@ -232,6 +232,14 @@ async fn with_one_wiped() -> (Cluster, Shim, Values) {
     let (mut cluster, shim) = Shim::small_disks(3, DISK_BYTES).await;
     let mut values = Values::write(&cluster.client(), [KIB; 10]).await;
     values.overwrite(&cluster.client(), (0..3000).map(|_| (long_key(KEY_BYTES), 0))).await;
+    // While the others keep their logs for it, it would need no snapshot.
+    cluster.settled().await;
+    eventually("the archives to go", async || {
+        let archive = |id| files::under(&cluster.data_dir(id).join("archive"));
+        ensure!(cluster.all().into_iter().flat_map(archive).next().is_none(), "one is left");
+        Ok(())
+    })
+    .await;
     cluster.kill(&[2]);
     cluster.wipe(&[2]);
     (cluster, shim, values)
